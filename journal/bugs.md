@@ -195,7 +195,6 @@ These were seen in a model's review of the code, and have not been reproduced:
 
 Model-run tests saw these, and did not repeat or diagnose them:
 
-- A sole replica that resumed from a pause acknowledged one write for a topic that had been [created again](bugs/fenced-leader-of-recreated-topic.md) meanwhile, in 1 of 4 rounds.
 - A closed Java `group.protocol=consumer` member stayed in its group for 45 s, and groups left partitions unread for over 25 s. [Later runs](unread-partitions.md) traced such stalls to the clients.
 
 They also traced two defects of librdkafka 2.14. An eager member can rejoin during its revoke callback, so that a partition has two owners for about 1 s. A cooperative member that replaces its whole

@@ -26,9 +26,9 @@ The same holds while a notice is on its way: if only one of 400 active brokers r
 | A lease | It ends promise 5 |
 | Refuse the name until an old replica has confirmed the deletion | Deleting and creating a topic is how an operator gives up replicas that are gone. The records would still be lost, with the deleted topic |
 
-So such a write belongs to the deleted topic. An operator avoids it by stopping the fenced brokers first, or by choosing another name.
+The second objection was wrong: a client that has seen the new topic takes the acknowledgement as one for that topic. The name is now [reserved](../handover.md), with an override.
 
-**Open.** A model-run test found two more cases, in each of which 40 of 40 acknowledged writes were lost. No fix has been attempted.
+**Later cases.** A model-run test found two more cases, in each of which 40 of 40 acknowledged writes were lost. The reservation covers both, and a sole replica that resumes from a suspension.
 
 - A notice is discarded if its sender was added during the cut, because `Hello.isAcceptable` also keeps out the brokers of a restored copy.
 - Brokers that were unregistered during the cut get no notice, because no image has their addresses. They would have to ask the other brokers.
@@ -36,4 +36,4 @@ So such a write belongs to the deleted topic. An operator avoids it by stopping 
 **Cost.** A partition whose replicas have all been fenced stops serving once they learn of it, even if the controllers fail afterwards. One message for each link to a fenced broker, at each fencing, and one for each link to a leader of a deleted topic.
 About three connection attempts per second to each fenced broker until it returns or is unregistered, and at most 8 per setup timeout from one broker. None while no broker is fenced.
 
-**Test.** `FencedIsrTest`. Its case `refusesWritesWhenNoReachableNodeKnowsTheFencing` is the impossible one. It and the two open cases after it are expected to fail.
+**Test.** `FencedIsrTest`, `HandoverTest` and `TopicRecreationTest`.

@@ -27,6 +27,9 @@ public final class FeatureLevels {
   /** The lowest level at which a group's record holds each distinct list of topic names once. */
   public static final int SHARES_TOPIC_LISTS = 6;
 
+  /** The lowest level whose metadata records the brokers on which a deposed leader may run. */
+  public static final int RECORDS_HANDOVERS = 6;
+
   /**
    * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
    * first active controller raises such a cluster to this level.

@@ -83,6 +83,7 @@ final class AdminQueue {
     }
     QueuedRequest next = requests.remove();
     queuedBytes -= next.administer().request().length;
+    pipeline.appendRecords(deletedNames.planRelease(pipeline.getImage()));
     pipeline.submitDecision(decideRequest(next.administer()), next.responder());
     drainScheduled = false;
     scheduleDrain();

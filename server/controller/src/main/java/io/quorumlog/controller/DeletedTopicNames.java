@@ -2,17 +2,21 @@ package io.quorumlog.controller;
 
 import io.quorumlog.common.LogThrottle;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controller.liveness.LivenessMonitor;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.Handovers.Reservation;
 import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicDeletions;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -27,12 +31,18 @@ import org.slf4j.LoggerFactory;
  * <p>Those brokers must also have applied all fencings and coordinator changes, so that none still
  * follows a deposed leader. Standbys keep the same reservations, and a snapshot lists the latest
  * deletions.
+ *
+ * <p>The image's own reservation also covers the other brokers. It is released once {@link
+ * HandoverRule} finds that none of them can acknowledge without an unfenced one.
  */
 final class DeletedTopicNames {
   private static final Logger LOG = LoggerFactory.getLogger(DeletedTopicNames.class);
 
   /** A healthy broker reports a deletion long before this many checks. */
   private static final int WARNING_CHECK_COUNT = 10;
+
+  /** Bounds the size of an entry. The next check finds the remaining names. */
+  private static final int MAX_RELEASED_NAME_COUNT = 10_000;
 
   private final EventLoop loop;
   private final MetadataView committed;
@@ -52,6 +62,9 @@ final class DeletedTopicNames {
 
   /** The broker with the oldest metadata at the last check. */
   private int laggingBrokerId;
+
+  /** The reservations of the image whose conditions held at the last check, by topic name. */
+  private Map<String, Reservation> releasableReservations = Map.of();
 
   private int checksWithoutReleaseCount;
   private boolean checkScheduled;
@@ -79,13 +92,14 @@ final class DeletedTopicNames {
     scheduleCheck();
   }
 
-  /** Returns whether {@code request} would add a reserved name to {@code pendingImage}. */
+  /** Returns whether {@code request} must wait for the metadata of an unfenced broker. */
   boolean createsReservedName(ClusterImage pendingImage, AdminRequest request) {
     if (!(request instanceof AdminRequest.CreateTopics creation) || creation.validateOnly()) {
       return false;
     }
     for (AdminRequest.TopicCreation topic : creation.topics()) {
-      if (pendingImage.getTopic(topic.name()) == null && isReserved(topic.name())) {
+      if (pendingImage.getTopic(topic.name()) == null
+          && waitsForUnfencedBroker(pendingImage, topic.name())) {
         if (checksWithoutReleaseCount >= WARNING_CHECK_COUNT
             && logThrottle.tryAcquire(loop.getNanos())) {
           LOG.warn(
@@ -97,6 +111,25 @@ final class DeletedTopicNames {
       }
     }
     return false;
+  }
+
+  /** Returns the record that releases the names whose conditions hold, or none. */
+  List<MetadataRecord> planRelease(ClusterImage pendingImage) {
+    Map<String, Reservation> pending = pendingImage.getHandovers().reservationsByName();
+    List<String> names =
+        releasableReservations.entrySet().stream()
+            .filter(entry -> entry.getValue().equals(pending.get(entry.getKey())))
+            .map(Map.Entry::getKey)
+            .limit(MAX_RELEASED_NAME_COUNT)
+            .toList();
+    releasableReservations = Map.of();
+    return names.isEmpty() ? List.of() : List.of(new MetadataRecord.ReleaseTopicNames(names));
+  }
+
+  /** A name that other brokers block does not wait: its creation fails, and names those brokers. */
+  private boolean waitsForUnfencedBroker(ClusterImage pendingImage, String name) {
+    return (isReserved(name) || pendingImage.getHandovers().reservationsByName().containsKey(name))
+        && HandoverRule.findBlockingBrokers(pendingImage, name).isEmpty();
   }
 
   private void reserveSkippedNames(TopicDeletions history, long previousEndOffset) {
@@ -128,7 +161,10 @@ final class DeletedTopicNames {
   }
 
   private void scheduleCheck() {
-    if (!checkScheduled && (unknownNameEndOffset > 0 || !endOffsetsByName.isEmpty())) {
+    if (!checkScheduled
+        && (unknownNameEndOffset > 0
+            || !endOffsetsByName.isEmpty()
+            || !committed.getImage().getHandovers().reservationsByName().isEmpty())) {
       checkScheduled = true;
       loop.schedule(
           MaintenanceTasks.INTERVAL_NANOS, () -> liveness.collectContacts(this::releaseNames));
@@ -149,9 +185,14 @@ final class DeletedTopicNames {
     if (unknownNameEndOffset <= releasedEndOffset) {
       unknownNameEndOffset = 0;
     }
+    releasableReservations =
+        HandoverRule.findReleasableNames(committed.getImage(), releasedEndOffset);
     boolean hasReleased =
         endOffsetsByName.values().removeIf(endOffset -> endOffset <= releasedEndOffset);
-    checksWithoutReleaseCount = hasReleased ? 0 : checksWithoutReleaseCount + 1;
+    checksWithoutReleaseCount =
+        hasReleased || releasedEndOffset >= committed.getImage().getEndOffset()
+            ? 0
+            : checksWithoutReleaseCount + 1;
     checkScheduled = false;
     scheduleCheck();
   }

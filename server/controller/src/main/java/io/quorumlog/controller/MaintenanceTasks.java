@@ -65,6 +65,7 @@ final class MaintenanceTasks {
             return;
           }
           pipeline.appendRecords(context.adminOperations().planInternalTopics(pipeline.getImage()));
+          pipeline.appendRecords(context.deletedNames().planRelease(pipeline.getImage()));
           witnesses.updateWitnesses();
           startRepairs();
           if (loop.getNanos() >= nextCheckpointNanos

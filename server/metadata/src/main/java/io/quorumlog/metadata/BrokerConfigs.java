@@ -52,6 +52,16 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
           true,
           "Whether the broker's replicas are rebuilt elsewhere if it stays down.");
 
+  /**
+   * Setting this cluster default to a list of broker ids confirms that those brokers are stopped.
+   * The key is not stored. Kafka's protocol has no request for that statement.
+   */
+  public static final Setting<String> CONFIRM_STOPPED =
+      Setting.ofString(
+          "confirm.stopped.brokers",
+          "",
+          "The ids of brokers whose fenced, unregistered and replaced processes are stopped.");
+
   public static final int NO_CELL = -1;
 
   public static final Setting<Integer> CELL =

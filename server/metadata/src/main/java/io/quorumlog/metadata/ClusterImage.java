@@ -46,6 +46,8 @@ public interface ClusterImage {
 
   TopicDeletions getTopicDeletions();
 
+  Handovers getHandovers();
+
   @Nullable PartitionState getPartition(PartitionId partitionId);
 
   RecoveryStates getRecoveryStates();

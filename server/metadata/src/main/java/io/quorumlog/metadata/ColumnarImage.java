@@ -32,6 +32,7 @@ final class ColumnarImage implements ClusterImage {
   private final SortedSet<Integer> slowBrokerIds;
   private final SortedSet<Integer> fullBrokerIds;
   private final TopicDeletions topicDeletions;
+  private final Handovers handovers;
   private final SecurityImage security;
   private final FeatureImage features;
 
@@ -50,12 +51,14 @@ final class ColumnarImage implements ClusterImage {
       SortedSet<Integer> slowBrokerIds,
       SortedSet<Integer> fullBrokerIds,
       TopicDeletions topicDeletions,
+      Handovers handovers,
       SecurityImage security,
       FeatureImage features) {
     this.recoveryStates = recoveryStates;
     this.slowBrokerIds = Collections.unmodifiableSortedSet(slowBrokerIds);
     this.fullBrokerIds = Collections.unmodifiableSortedSet(fullBrokerIds);
     this.topicDeletions = topicDeletions;
+    this.handovers = handovers;
     this.security = security;
     this.features = features;
     this.endOffset = endOffset;
@@ -86,6 +89,7 @@ final class ColumnarImage implements ClusterImage {
         new TreeSet<>(),
         new TreeSet<>(),
         TopicDeletions.EMPTY,
+        Handovers.EMPTY,
         SecurityImage.EMPTY,
         FeatureImage.EMPTY);
   }
@@ -175,6 +179,11 @@ final class ColumnarImage implements ClusterImage {
   }
 
   @Override
+  public Handovers getHandovers() {
+    return handovers;
+  }
+
+  @Override
   public SecurityImage getSecurity() {
     return security;
   }
@@ -201,9 +210,9 @@ final class ColumnarImage implements ClusterImage {
 
   @Override
   public MetadataDelta applyRecords(long endOffset, List<MetadataRecord> records) {
-    var editor = new ImageEditor(this);
+    var editor = new ImageEditor(this, endOffset);
     records.forEach(editor::applyRecord);
-    return editor.buildDelta(endOffset);
+    return editor.buildDelta();
   }
 
   @Override

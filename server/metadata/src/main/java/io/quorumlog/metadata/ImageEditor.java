@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ImageEditor {
   private final ColumnarImage previous;
+  private final long endOffset;
   private final TopicCollections topics;
 
   private final SortedMap<Integer, @Nullable BrokerRegistration> editedBrokers = new TreeMap<>();
@@ -54,6 +55,9 @@ final class ImageEditor {
   /** Created on demand, because most batches configure no topic. */
   private @Nullable TopicConfigCache topicConfigs;
 
+  /** Created on demand, because it copies the previous state. */
+  private @Nullable HandoverEditor handovers;
+
   private boolean haveDefaultsChanged;
 
   /** {@code previousTopic} is null if this batch creates the topic. */
@@ -65,8 +69,9 @@ final class ImageEditor {
       BitSet changedPartitionIndexes,
       BitSet reassignedChunkIndexes) {}
 
-  ImageEditor(ColumnarImage previous) {
+  ImageEditor(ColumnarImage previous, long endOffset) {
     this.previous = previous;
+    this.endOffset = endOffset;
     this.topics = new TopicCollections(previous);
     this.recoveryStates = previous.getRecoveryStates();
     this.slowBrokerIds = previous.getSlowBrokerIds();
@@ -92,11 +97,17 @@ final class ImageEditor {
     }
     switch (record) {
       case RegisterBroker(BrokerRegistration registration) -> {
+        if (recordsHandovers()) {
+          editHandovers().registerProcess(findBroker(registration.brokerId()), registration);
+        }
         editedBrokers.put(registration.brokerId(), registration);
         lastBrokerEpoch = Math.max(lastBrokerEpoch, registration.brokerEpoch());
         completedRequests = completedRequests.removeBroker(registration.brokerId());
       }
       case UnregisterBroker(int brokerId) -> {
+        if (recordsHandovers()) {
+          editHandovers().detachProcess(getBroker(brokerId));
+        }
         editedBrokers.put(getBroker(brokerId).brokerId(), null);
         features = features.replaceBrokerRange(brokerId, null);
         completedRequests = completedRequests.removeBroker(brokerId);
@@ -134,6 +145,11 @@ final class ImageEditor {
       case MetadataRecord.SetSlowBrokers(List<Integer> brokerIds) -> setSlowBrokers(brokerIds);
       case MetadataRecord.SetFullBrokers(List<Integer> brokerIds) ->
           fullBrokerIds = new TreeSet<>(brokerIds);
+      case MetadataRecord.ReserveTopicName reservation -> editHandovers().reserveName(reservation);
+      case MetadataRecord.ReleaseTopicNames(List<String> names) ->
+          editHandovers().releaseNames(names);
+      case MetadataRecord.ConfirmBrokersStopped(List<Integer> brokerIds) ->
+          brokerIds.forEach(id -> editHandovers().markStopped(id, findBroker(id)));
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
@@ -184,7 +200,7 @@ final class ImageEditor {
     return features.level() >= FeatureLevels.KEEPS_OUTDATED_BOUNDS;
   }
 
-  MetadataDelta buildDelta(long endOffset) {
+  MetadataDelta buildDelta() {
     deletedTopics.values().forEach(topics::removeTopic);
     List<PartitionId> changedPartitions = new ArrayList<>();
     List<UUID> reconfiguredTopicIds = new ArrayList<>();
@@ -229,6 +245,7 @@ final class ImageEditor {
             features.level() < FeatureLevels.RECORDS_TOPIC_DELETIONS
                 ? previous.getTopicDeletions()
                 : previous.getTopicDeletions().addDeletions(deletedTopics.values(), endOffset),
+            handovers == null ? previous.getHandovers() : handovers.buildHandovers(),
             security,
             features),
         listChangedBrokerIds(),
@@ -272,11 +289,25 @@ final class ImageEditor {
     return brokers;
   }
 
+  private boolean recordsHandovers() {
+    return features.level() >= FeatureLevels.RECORDS_HANDOVERS;
+  }
+
+  private HandoverEditor editHandovers() {
+    if (handovers == null) {
+      handovers = new HandoverEditor(previous.getHandovers(), endOffset);
+    }
+    return handovers;
+  }
+
+  private @Nullable BrokerRegistration findBroker(int brokerId) {
+    return editedBrokers.containsKey(brokerId)
+        ? editedBrokers.get(brokerId)
+        : previous.getBroker(brokerId);
+  }
+
   private BrokerRegistration getBroker(int brokerId) {
-    BrokerRegistration broker =
-        editedBrokers.containsKey(brokerId)
-            ? editedBrokers.get(brokerId)
-            : previous.getBroker(brokerId);
+    BrokerRegistration broker = findBroker(brokerId);
     if (broker == null) {
       throw createViolation("names unregistered brokerId=" + brokerId);
     }
@@ -285,6 +316,9 @@ final class ImageEditor {
 
   private void changeBroker(ChangeBroker change) {
     BrokerRegistration broker = getBroker(change.brokerId());
+    if (change.state() != BrokerRegistration.State.FENCED) {
+      editHandovers().markRunning(broker.brokerId());
+    }
     editedBrokers.put(
         broker.brokerId(),
         broker.withMutablePart(change.state(), change.walPosition(), change.rolledBack()));

@@ -2,6 +2,7 @@ package io.quorumlog.metadata;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +113,24 @@ public sealed interface MetadataRecord {
   /** Replaces {@link ClusterImage#getFullBrokerIds}. */
   @WireTag(70)
   record SetFullBrokers(List<Integer> brokerIds) implements MetadataRecord {}
+
+  /** Accompanies the {@link DeleteTopic} of the topic that had {@code name}. */
+  @WireTag(80)
+  @Since(6)
+  record ReserveTopicName(String name, List<Handovers.Condition> conditions)
+      implements MetadataRecord {}
+
+  /** Ends reservations, because no broker can acknowledge anything for those deleted topics. */
+  @WireTag(81)
+  @Since(6)
+  record ReleaseTopicNames(List<String> names) implements MetadataRecord {}
+
+  /**
+   * An operator's statement that no fenced, unregistered or replaced process of these brokers runs.
+   */
+  @WireTag(82)
+  @Since(6)
+  record ConfirmBrokersStopped(List<Integer> brokerIds) implements MetadataRecord {}
 
   /** A partition's initial state. */
   record NewPartition(int[] replicas, int leaderId, int isrMask) {}

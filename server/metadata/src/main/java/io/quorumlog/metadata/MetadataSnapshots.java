@@ -2,6 +2,7 @@ package io.quorumlog.metadata;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.metadata.MetadataRecord.SetBrokerConfig;
@@ -83,6 +84,7 @@ public final class MetadataSnapshots {
       List<Integer> slowBrokerIds,
       List<Integer> fullBrokerIds,
       TopicDeletions topicDeletions,
+      @Since(6) Handovers handovers,
       int topicCount)
       implements Header {}
 
@@ -200,6 +202,7 @@ public final class MetadataSnapshots {
         List.copyOf(image.getSlowBrokerIds()),
         List.copyOf(image.getFullBrokerIds()),
         image.getTopicDeletions(),
+        image.getHandovers(),
         image.getTopics().size());
   }
 
@@ -252,6 +255,7 @@ public final class MetadataSnapshots {
         new TreeSet<>(header.slowBrokerIds()),
         new TreeSet<>(header.fullBrokerIds()),
         header.topicDeletions(),
+        header.handovers(),
         security,
         header.features());
   }
@@ -300,6 +304,7 @@ public final class MetadataSnapshots {
               old.slowBrokerIds(),
               old.fullBrokerIds(),
               TopicDeletions.EMPTY,
+              Handovers.EMPTY,
               old.topicCount());
       case HeaderV5 current -> current;
     };

@@ -31,7 +31,7 @@ public final class RecoveryStates {
   }
 
   /** Returns the states that are not empty, in the same order on every node. */
-  List<RecoveryState> listStates() {
+  public List<RecoveryState> listStates() {
     return List.copyOf(nonEmptyStates);
   }
 

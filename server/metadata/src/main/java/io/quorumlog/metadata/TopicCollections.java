@@ -58,6 +58,7 @@ final class TopicCollections {
       SortedSet<Integer> slowBrokerIds,
       SortedSet<Integer> fullBrokerIds,
       TopicDeletions topicDeletions,
+      Handovers handovers,
       SecurityImage security,
       FeatureImage features) {
     TopicTable table = topics.buildTable();
@@ -76,6 +77,7 @@ final class TopicCollections {
         slowBrokerIds,
         fullBrokerIds,
         topicDeletions,
+        handovers,
         security,
         features);
   }

@@ -94,9 +94,9 @@ class TopicDefaultsTest {
   }
 
   private MetadataDelta applyRecords(MetadataRecord... records) {
-    var editor = new ImageEditor((ColumnarImage) image);
+    var editor = new ImageEditor((ColumnarImage) image, image.getEndOffset() + 1);
     List.of(records).forEach(editor::applyRecord);
-    MetadataDelta delta = editor.buildDelta(image.getEndOffset() + 1);
+    MetadataDelta delta = editor.buildDelta();
     image = delta.image();
     return delta;
   }

@@ -253,6 +253,11 @@ public final class SimulatedCluster {
 
   private void recordImage(ClusterImage image) {
     if (image.getEndOffset() > latestImage.getEndOffset()) {
+      HandoverCheck.findViolation(brokers, latestImage, image)
+          .ifPresent(
+              violation -> {
+                throw new AssertionError("HandoverCheck: " + violation);
+              });
       latestImage = image;
     }
   }

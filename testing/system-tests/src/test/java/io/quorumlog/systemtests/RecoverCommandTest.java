@@ -1,6 +1,7 @@
 package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.launcher.Directories;
 import io.quorumlog.launcher.TemporaryCluster;
@@ -94,6 +95,26 @@ class RecoverCommandTest {
     cluster.killNode(1);
     produceValue("fourth");
     assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("first", "third", "fourth");
+  }
+
+  @Test
+  void reusesNameOfDeadReplicaAfterConfirmation() throws Exception {
+    try (Admin admin = Clients.createAdmin(cluster)) {
+      admin.createTopics(List.of(new NewTopic("single", Map.of(0, List.of(3))))).all().get();
+      cluster.killNode(3);
+      Clients.waitUntil(
+          "broker 3 is fenced", () -> admin.describeCluster().nodes().get().size() == 2);
+      admin.deleteTopics(List.of("single")).all().get();
+      List<NewTopic> topics = List.of(new NewTopic("single", Map.of(0, List.of(1))));
+      assertThatThrownBy(() -> admin.createTopics(topics).all().get())
+          .hasMessageEndingWith("quorumlog confirm-stopped --bootstrap-server HOST:PORT 3");
+
+      Commands.runQuorumlog(
+              "confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 3)
+          .getSuccessfulOutput();
+
+      assertThat(admin.createTopics(topics).numPartitions("single").get()).isOne();
+    }
   }
 
   /** Leaves brokers 1 and 2 running without the value "second", and waits for the diagnosis. */

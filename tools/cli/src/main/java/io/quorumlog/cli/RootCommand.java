@@ -5,6 +5,7 @@ import io.quorumlog.cli.demo.DemoCommand;
 import io.quorumlog.dump.DumpCommand;
 import io.quorumlog.node.NodeCommand;
 import io.quorumlog.operations.BalancerCommand;
+import io.quorumlog.operations.ConfirmStoppedCommand;
 import io.quorumlog.operations.DecommissionCommand;
 import io.quorumlog.operations.RebalanceCommand;
 import io.quorumlog.operations.RecoverCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
       RollingRestartCommand.class,
       RecoverCommand.class,
       RecoverMetadataCommand.class,
+      ConfirmStoppedCommand.class,
       DumpCommand.class,
       VerifyCommand.class,
       SoakCommand.class,

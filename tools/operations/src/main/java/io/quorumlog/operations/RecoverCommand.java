@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "recover",
     description =
-        "Elects a leader for every leaderless partition, without the brokers that are down. Records that only those brokers hold leave the partition; each saves them when it returns. The exit status is 0 only if every partition then has a leader.")
+        "Elects a leader for every leaderless partition, without the brokers that are down. Records that only those brokers hold leave the partition; each saves them when it returns. It refuses a partition whose earlier leader could still acknowledge writes: see confirm-stopped. The exit status is 0 only if every partition then has a leader.")
 public final class RecoverCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 

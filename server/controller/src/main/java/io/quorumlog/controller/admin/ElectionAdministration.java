@@ -3,6 +3,7 @@ package io.quorumlog.controller.admin;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.ReplicaAnswers;
+import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.controller.leadership.OperatorElections;
 import io.quorumlog.controller.leadership.RecoveryRule;
 import io.quorumlog.controller.leadership.RecoveryRule.Election;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
 import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,6 +132,13 @@ final class ElectionAdministration {
       throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
           "No replica is registered: start a broker with one of the ids %s."
               .formatted(Arrays.toString(state.replicas())));
+    }
+    // Every registered replica has answered, so it has applied the leaderless epoch.
+    SortedSet<Integer> blockingIds = HandoverRule.findBlockingBrokers(image, state);
+    if (!blockingIds.isEmpty()) {
+      throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
+          "An earlier leader could still acknowledge writes. "
+              + HandoverRule.describeRemedy(blockingIds));
     }
     int leaderId =
         RecoveryRule.selectBestReplica(

@@ -1,10 +1,12 @@
 package io.quorumlog.controller.admin;
 
+import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.admin.TopicNames;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -28,6 +30,12 @@ final class NewTopicNames {
     TopicNames.checkName(name);
     if (image.getTopic(name) != null) {
       throw Errors.TOPIC_ALREADY_EXISTS.exception("Topic '%s' already exists.".formatted(name));
+    }
+    SortedSet<Integer> blockingIds = HandoverRule.findBlockingBrokers(image, name);
+    if (!blockingIds.isEmpty()) {
+      throw Errors.POLICY_VIOLATION.exception(
+          "The deleted topic '%s' could still accept writes or offset commits under that name. %s"
+              .formatted(name, HandoverRule.describeRemedy(blockingIds)));
     }
     String normalizedName = normalizeName(name);
     if (normalizedName.equals(TopicImage.OFFSETS_TOPIC_NAME)

@@ -8,6 +8,7 @@ import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.ReplicaAnswers;
 import io.quorumlog.controller.balancer.MoveStarts;
 import io.quorumlog.controller.balancer.QueuedMove;
+import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.controller.liveness.NodeHeaps;
 import io.quorumlog.controller.placement.PlacementHints;
 import io.quorumlog.controller.placement.ReplicaCapacity;
@@ -149,8 +150,7 @@ public final class TopicAdministration implements AdminOperations {
                   brokerId -> brokerId,
                   brokerId -> ElectionAdministration.unregisterBroker(image, brokerId));
           case DeleteTopics(List<UUID> topicIds) ->
-              decideEach(
-                  topicIds, topicId -> topicId, topicId -> deleteTopic(image.getTopic(topicId)));
+              decideEach(topicIds, topicId -> topicId, topicId -> deleteTopic(image, topicId));
         };
     return new Decision<>(
         decision.records(),
@@ -252,7 +252,10 @@ public final class TopicAdministration implements AdminOperations {
               TopicDefaults.extractFrom(image.getBrokerConfigs()),
               getTopic(image, topic.topicId()),
               topic);
-      case BrokerConfiguration broker -> BrokerConfigChanges.planChanges(image, broker);
+      case BrokerConfiguration broker ->
+          StopConfirmations.isConfirmation(broker)
+              ? StopConfirmations.planConfirmation(image, broker)
+              : BrokerConfigChanges.planChanges(image, broker);
     };
   }
 
@@ -417,13 +420,19 @@ public final class TopicAdministration implements AdminOperations {
                         growth.assignments().get(index - firstIndex)));
   }
 
-  private Decision<TopicResult> deleteTopic(@Nullable TopicImage topic) {
+  private Decision<TopicResult> deleteTopic(ClusterImage image, UUID topicId) {
+    TopicImage topic = image.getTopic(topicId);
     if (topic == null) {
       return new Decision<>(List.of(), TopicResult.SUCCESS);
     }
     OffsetsTopic.checkUnprotected(topic, "it holds the committed offsets of all groups");
     placer.discountTopic(topic);
-    return new Decision<>(List.of(new DeleteTopic(topic.getId())), TopicResult.SUCCESS);
+    List<MetadataRecord> records = new ArrayList<>(List.of(new DeleteTopic(topic.getId())));
+    if (HandoverRule.isEnabled(image)) {
+      records.add(
+          new MetadataRecord.ReserveTopicName(topic.getName(), HandoverRule.listConditions(topic)));
+    }
+    return new Decision<>(records, TopicResult.SUCCESS);
   }
 
   private static TopicImage getTopic(ClusterImage image, UUID topicId) {

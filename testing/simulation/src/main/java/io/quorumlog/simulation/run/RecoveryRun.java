@@ -8,6 +8,7 @@ import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation.ReplicaRead;
 import io.quorumlog.simulation.check.Observation.StoredRecord;
 import io.quorumlog.simulation.client.Acks;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.ProducerBatch;
 import io.quorumlog.simulation.client.SimulatedClient;
 import io.quorumlog.simulation.replica.ReplicaReader;
@@ -243,6 +244,7 @@ final class RecoveryRun {
     for (int brokerId : REPLICA_IDS) {
       if (unregistersBrokers && !cluster.getBroker(brokerId).getMachine().isRunning()) {
         LOG.info("Unregistering broker {}", brokerId);
+        new AdminRequests(client, OPERATOR_BROKER_ID).confirmStopped(brokerId, _ -> {});
         var request = new UnregisterBrokerRequestData().setBrokerId(brokerId);
         client.sendRequest(
             OPERATOR_BROKER_ID, request, 0, UnregisterBrokerResponseData.class, _ -> {});

@@ -12,11 +12,10 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * All replicas of a partition are fenced while they reach each other. No successor needs any of
- * them once the topic has been deleted and created again.
+ * All replicas of a partition are fenced while they reach each other. Their topic is deleted, and
+ * its name stays reserved until one of them reaches a controller.
  */
 class FencedIsrTest {
   private static final List<Integer> REPLICA_IDS = List.of(1, 2, 3);
@@ -32,7 +31,7 @@ class FencedIsrTest {
     scenario.cluster.createPartition("shared", List.of(4, 1));
     cutFromOtherBrokersExcept(1, 4);
 
-    fenceReplicasAndRecreateTopic(1, 2, 3);
+    fenceReplicasAndDeleteTopic(1, 2, 3);
 
     assertOldLeaderRefusesRequests();
   }
@@ -42,7 +41,7 @@ class FencedIsrTest {
     scenario.cluster.createPartition("shared", List.of(4, 3));
     cutFromOtherBrokersExcept(3, 4);
 
-    fenceReplicasAndRecreateTopic(1, 2, 3);
+    fenceReplicasAndDeleteTopic(1, 2, 3);
 
     assertOldLeaderRefusesRequests();
   }
@@ -52,7 +51,7 @@ class FencedIsrTest {
     scenario.cluster.createPartition("shared", List.of(4, 1));
     cutFromOtherBrokersExcept(1, 4);
     scenario.cutLink(1, 4);
-    fenceReplicasAndRecreateTopic(1, 2, 3);
+    fenceReplicasAndDeleteTopic(1, 2, 3);
 
     scenario.network.heal();
     cutFromControllers(1, 2, 3);
@@ -68,7 +67,7 @@ class FencedIsrTest {
     recreateTopic(List.of(1));
     cutLinks(List.of(1), List.of(2, 3, 5, 6, 7));
 
-    fenceReplicasAndRecreateTopic(1);
+    fenceReplicasAndDeleteTopic(1);
 
     assertOldLeaderRefusesRequests();
   }
@@ -82,7 +81,7 @@ class FencedIsrTest {
             .findFirst()
             .orElseThrow();
     cutLinks(REPLICA_IDS, OTHER_BROKER_IDS);
-    fenceReplicasAndRecreateTopic(1, 2, 3);
+    fenceReplicasAndDeleteTopic(1, 2, 3);
 
     scenario.getControllerMachines().stream()
         .filter(machine -> !machine.equals(standby))
@@ -122,7 +121,7 @@ class FencedIsrTest {
 
   @Test
   void refusesWritesOnceABrokerWithoutSharedPartitionReportsTheFencing() {
-    fenceReplicasAndRecreateTopic(1, 2, 3);
+    fenceReplicasAndDeleteTopic(1, 2, 3);
 
     assertOldLeaderRefusesRequests();
   }
@@ -131,7 +130,7 @@ class FencedIsrTest {
   @ValueSource(ints = {4, 5, 6, 7})
   void refusesWritesOnceAnyActiveBrokerReachesAFollower(int activeBrokerId) {
     cutLinks(REPLICA_IDS, OTHER_BROKER_IDS);
-    fenceReplicasAndRecreateTopic(1, 2, 3);
+    fenceReplicasAndDeleteTopic(1, 2, 3);
     scenario.runForMillis(5_000);
 
     scenario.network.heal();
@@ -166,60 +165,59 @@ class FencedIsrTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "the replicas observe the same as in a controller outage, in which they must serve")
-  void refusesWritesWhenNoReachableNodeKnowsTheFencing() {
+  void reservesNameWhenNoReachableNodeKnowsTheFencing() {
     cutLinks(REPLICA_IDS, OTHER_BROKER_IDS);
-    fenceReplicasAndRecreateTopic(1, 2, 3);
+    fenceReplicasAndDeleteTopic(1, 2, 3);
 
-    assertOldLeaderRefusesRequests();
+    assertNameIsReserved();
   }
 
   @Test
-  @ExpectedToFail("a sender that the stale image lacks could belong to a restored copy")
-  void refusesWritesOnceABrokerThatWasAddedDuringTheCutReportsTheFencing() {
+  void reservesNameWhenOnlyABrokerThatWasAddedDuringTheCutReportsTheFencing() {
     recreateTopic(List.of(1));
     scenario.crashAndFence(7);
     new RecoveryScenario(scenario).unregisterBroker(7);
     cutLinks(List.of(1), List.of(2, 3, 4, 5, 6));
-    fenceReplicasAndRecreateTopic(1);
+    fenceReplicasAndDeleteTopic(1);
 
     scenario.startBrokers(7);
     scenario.runForMillis(10_000);
 
     assertThat(scenario.cluster.isFenced(7)).isFalse();
-    assertOldLeaderRefusesRequests();
+    assertNameIsReserved();
   }
 
   @Test
-  @ExpectedToFail("no image has the address of an unregistered broker")
-  void refusesWritesOnceUnregisteredReplicasReachActiveBrokers() {
+  void reservesNameWhenUnregisteredReplicasReachOnlyActiveBrokers() {
     List<SimulatedMachine> replicas = REPLICA_IDS.stream().map(scenario::getMachine).toList();
     List<SimulatedMachine> others = OTHER_BROKER_IDS.stream().map(scenario::getMachine).toList();
     scenario.network.reject(replicas, others);
-    fenceReplicasAndRecreateTopic(1, 2, 3);
+    fenceReplicasAndDeleteTopic(1, 2, 3);
     REPLICA_IDS.forEach(new RecoveryScenario(scenario)::unregisterBroker);
     scenario.runForMillis(5_000);
 
     scenario.network.stopRejecting(replicas, others);
     scenario.runForMillis(10_000);
 
-    assertOldLeaderRefusesRequests();
+    assertNameIsReserved();
   }
 
-  private void fenceReplicasAndRecreateTopic(int... brokerIds) {
+  private void fenceReplicasAndDeleteTopic(int... brokerIds) {
     scenario.runForMillis(3_000);
     cutFromControllers(brokerIds);
     scenario.cluster.waitUntil(
         "all replicas are fenced",
         () -> Arrays.stream(brokerIds).allMatch(scenario.cluster::isFenced));
     deleteTopic();
+  }
+
+  private void assertNameIsReserved() {
     CreatableTopic topic =
         new CreatableTopic().setName("orders").setNumPartitions(1).setReplicationFactor((short) 3);
     Outcome<String> outcome =
         scenario.callClient(
             callback -> new AdminRequests(scenario.client, 5).createTopic(topic, callback));
-    assertThat(outcome.error()).isEqualTo(Errors.NONE);
+    assertThat(outcome.error()).isEqualTo(Errors.POLICY_VIOLATION);
   }
 
   private void recreateTopic(List<Integer> replicaIds) {

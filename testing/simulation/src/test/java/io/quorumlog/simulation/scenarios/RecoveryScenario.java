@@ -83,6 +83,16 @@ record RecoveryScenario(Scenario scenario) {
     assertThat(outcome.getResult().errorCode()).isZero();
   }
 
+  /** Gives up a stopped broker as docs/emergencies.md says. */
+  void confirmStoppedAndUnregister(int brokerId) {
+    assertThat(scenario.getMachine(brokerId).isRunning()).isFalse();
+    Outcome<IncrementalAlterConfigsResponseData> outcome =
+        scenario.callClient(
+            callback -> new AdminRequests(scenario.client, 4).confirmStopped(brokerId, callback));
+    assertThat(outcome.error()).isEqualTo(Errors.NONE);
+    unregisterBroker(brokerId);
+  }
+
   /** A null {@code value} deletes the override. */
   void configureTopic(String key, @Nullable String value) {
     configureTopic(scenario.partition.topic(), key, value);

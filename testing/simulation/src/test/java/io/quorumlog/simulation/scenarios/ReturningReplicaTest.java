@@ -183,7 +183,7 @@ class ReturningReplicaTest {
     scenario.crashAndFence(3);
     scenario.startBrokers(1, 2);
     scenario.runForMillis(3000);
-    recovery.unregisterBroker(3);
+    recovery.confirmStoppedAndUnregister(3);
     scenario.runForMillis(500);
     scenario.electUncleanLeaders();
     scenario.waitForIsr(1, 2);

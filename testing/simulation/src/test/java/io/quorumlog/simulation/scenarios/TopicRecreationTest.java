@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A topic is deleted and created again while a broker receives no metadata. */
 class TopicRecreationTest {
@@ -162,7 +161,6 @@ class TopicRecreationTest {
   }
 
   @Test
-  @ExpectedToFail("the coordinator observes the same as in an outage of all other nodes")
   void keepsAcknowledgedCommitWhenNoReachableNodeKnowsTheFencing() {
     startCluster(1);
     cutFromControllers(coordinatorId);
@@ -170,9 +168,11 @@ class TopicRecreationTest {
         .filter(brokerId -> brokerId != coordinatorId)
         .forEach(brokerId -> scenario.cutLink(coordinatorId, brokerId));
     deleteTopic();
-    createTopicWithRetries();
+    scenario.cluster.waitUntil(
+        "the coordinator is fenced", () -> scenario.cluster.isFenced(coordinatorId));
+    assertThat(createTopic("orders")).isEqualTo(Errors.POLICY_VIOLATION);
 
-    assertCommitIsKeptOrRefused(50);
+    assertCommitToRecreatedTopicIsKeptOrRefused();
   }
 
   private void startCluster(int offsetsReplicaCount) {

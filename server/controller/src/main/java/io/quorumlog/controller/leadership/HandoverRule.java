@@ -1,0 +1,142 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.Handovers;
+import io.quorumlog.metadata.Handovers.Condition;
+import io.quorumlog.metadata.Handovers.DetachedProcess;
+import io.quorumlog.metadata.Handovers.Reservation;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the brokers on which a deposed leader could still acknowledge, before a topic name or a
+ * partition goes to brokers that this leader does not need. {@code spec/handover.pml} models it.
+ *
+ * <p>A leader of any epoch that can still commit needs every member of the current ISR and ELR,
+ * because only that leader can have added one. One member that has current metadata, or has
+ * stopped, therefore blocks them all. If unregistrations and replaced disks have left no member,
+ * any process of any replica may have been the last one.
+ *
+ * <p>The caller must know that the unfenced brokers in question have current metadata.
+ */
+public final class HandoverRule {
+  private HandoverRule() {}
+
+  public static boolean isEnabled(ClusterImage image) {
+    return image.getFeatures().level() >= FeatureLevels.RECORDS_HANDOVERS;
+  }
+
+  /** Returns the conditions under which no leader of {@code topic} can commit. */
+  public static List<Condition> listConditions(TopicImage topic) {
+    return IntStream.range(0, topic.getPartitionCount())
+        .mapToObj(index -> listConditions(topic.getPartition(index)))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  private static List<Condition> listConditions(PartitionState state) {
+    int[] memberIds = state.selectReplicas(state.isrMask() | state.elrMask());
+    return memberIds.length > 0
+        ? List.of(
+            new Condition(
+                Arrays.stream(memberIds).sorted().boxed().toList(),
+                /* includesEarlierProcesses= */ false))
+        : Arrays.stream(state.replicas())
+            .mapToObj(id -> new Condition(List.of(id), /* includesEarlierProcesses= */ true))
+            .toList();
+  }
+
+  /** Returns the brokers that prevent the election of a replica outside the ISR and ELR. */
+  public static SortedSet<Integer> findBlockingBrokers(ClusterImage image, PartitionState state) {
+    return isEnabled(image)
+        ? findBlockingBrokers(image, listConditions(state), Long.MAX_VALUE)
+        : new TreeSet<>();
+  }
+
+  /**
+   * Returns the brokers that prevent the reuse of a name. A deposed coordinator would take a commit
+   * for the new topic as one for the old topic, so the offsets partitions count too.
+   */
+  public static SortedSet<Integer> findBlockingBrokers(ClusterImage image, String topicName) {
+    Reservation reservation = image.getHandovers().reservationsByName().get(topicName);
+    if (reservation == null) {
+      return new TreeSet<>();
+    }
+    SortedSet<Integer> brokerIds =
+        findBlockingBrokers(image, reservation.conditions(), reservation.endOffset());
+    brokerIds.addAll(findBlockingCoordinators(image));
+    return brokerIds;
+  }
+
+  /** Returns the reservations up to {@code appliedOffset} that no broker blocks, by topic name. */
+  public static Map<String, Reservation> findReleasableNames(
+      ClusterImage image, long appliedOffset) {
+    Map<String, Reservation> reservations = new TreeMap<>();
+    if (findBlockingCoordinators(image).isEmpty()) {
+      image
+          .getHandovers()
+          .reservationsByName()
+          .forEach(
+              (name, reservation) -> {
+                if (reservation.endOffset() <= appliedOffset
+                    && findBlockingBrokers(image, reservation.conditions(), reservation.endOffset())
+                        .isEmpty()) {
+                  reservations.put(name, reservation);
+                }
+              });
+    }
+    return reservations;
+  }
+
+  private static SortedSet<Integer> findBlockingCoordinators(ClusterImage image) {
+    SortedSet<Integer> brokerIds = new TreeSet<>();
+    TopicImage offsetsTopic = image.getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    for (int index = 0; offsetsTopic != null && index < offsetsTopic.getPartitionCount(); index++) {
+      if (offsetsTopic.getLeaderId(index) == PartitionState.NO_LEADER) {
+        brokerIds.addAll(findBlockingBrokers(image, offsetsTopic.getPartition(index)));
+      }
+    }
+    return brokerIds;
+  }
+
+  /** {@code conditions} name the processes that were registered just before {@code endOffset}. */
+  private static SortedSet<Integer> findBlockingBrokers(
+      ClusterImage image, List<Condition> conditions, long endOffset) {
+    SortedSet<Integer> brokerIds = new TreeSet<>();
+    for (Condition condition : conditions) {
+      long sinceOffset = condition.includesEarlierProcesses() ? 0 : endOffset;
+      if (condition.brokerIds().stream().allMatch(id -> mayRunStale(image, id, sinceOffset))) {
+        brokerIds.addAll(condition.brokerIds());
+      }
+    }
+    return brokerIds;
+  }
+
+  /** Returns the sentences of an error message that tell the operator how to continue. */
+  public static String describeRemedy(SortedSet<Integer> brokerIds) {
+    return "Fenced, unregistered or replaced processes of brokers %s may still run. Reconnect them to the controllers, or make sure that they are stopped and run: quorumlog confirm-stopped --bootstrap-server HOST:PORT %s"
+        .formatted(
+            brokerIds, brokerIds.stream().map(String::valueOf).collect(Collectors.joining(" ")));
+  }
+
+  /** Ignores the processes that were detached before {@code sinceOffset}. */
+  private static boolean mayRunStale(ClusterImage image, int brokerId, long sinceOffset) {
+    Handovers handovers = image.getHandovers();
+    BrokerRegistration broker = image.getBroker(brokerId);
+    DetachedProcess detached = handovers.detachedProcessesByBrokerId().get(brokerId);
+    return (detached != null && detached.endOffset() >= sinceOffset)
+        || ((broker == null || broker.state() == BrokerRegistration.State.FENCED)
+            && !handovers.stoppedBrokerIds().contains(brokerId));
+  }
+}

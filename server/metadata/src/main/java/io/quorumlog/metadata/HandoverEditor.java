@@ -1,0 +1,74 @@
+package io.quorumlog.metadata;
+
+import io.quorumlog.metadata.Handovers.DetachedProcess;
+import io.quorumlog.metadata.Handovers.Location;
+import io.quorumlog.metadata.Handovers.Reservation;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the batch that ends at {@code endOffset} to a copy of the {@link Handovers}. */
+final class HandoverEditor {
+  private final long endOffset;
+  private final SortedMap<String, Reservation> reservations;
+  private final SortedMap<Integer, DetachedProcess> detachedProcesses;
+  private final SortedSet<Integer> stoppedBrokerIds;
+
+  HandoverEditor(Handovers previous, long endOffset) {
+    this.endOffset = endOffset;
+    reservations = new TreeMap<>(previous.reservationsByName());
+    detachedProcesses = new TreeMap<>(previous.detachedProcessesByBrokerId());
+    stoppedBrokerIds = new TreeSet<>(previous.stoppedBrokerIds());
+  }
+
+  void reserveName(MetadataRecord.ReserveTopicName record) {
+    reservations.put(record.name(), new Reservation(endOffset, record.conditions()));
+  }
+
+  void releaseNames(List<String> names) {
+    names.forEach(reservations::remove);
+  }
+
+  void markStopped(int brokerId, @Nullable BrokerRegistration registration) {
+    detachedProcesses.remove(brokerId);
+    if (registration == null || registration.state() == BrokerRegistration.State.FENCED) {
+      stoppedBrokerIds.add(brokerId);
+    }
+  }
+
+  void markRunning(int brokerId) {
+    stoppedBrokerIds.remove(brokerId);
+  }
+
+  void registerProcess(@Nullable BrokerRegistration previous, BrokerRegistration successor) {
+    DetachedProcess detached = detachedProcesses.get(successor.brokerId());
+    Location location = detached == null ? null : detached.location();
+    if (location != null && location.isTakenOverBy(successor)) {
+      detachedProcesses.remove(successor.brokerId());
+    }
+    if (previous != null && !Location.fromRegistration(previous).isTakenOverBy(successor)) {
+      detachProcess(previous);
+    }
+    markRunning(successor.brokerId());
+  }
+
+  void detachProcess(BrokerRegistration broker) {
+    if (!stoppedBrokerIds.contains(broker.brokerId())) {
+      detachedProcesses.merge(
+          broker.brokerId(),
+          new DetachedProcess(endOffset, Location.fromRegistration(broker)),
+          (_, _) -> new DetachedProcess(endOffset, /* location= */ null));
+    }
+  }
+
+  Handovers buildHandovers() {
+    return new Handovers(
+        Collections.unmodifiableSortedMap(reservations),
+        Collections.unmodifiableSortedMap(detachedProcesses),
+        List.copyOf(stoppedBrokerIds));
+  }
+}
