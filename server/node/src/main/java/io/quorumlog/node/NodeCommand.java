@@ -1,5 +1,6 @@
 package io.quorumlog.node;
 
+import io.quorumlog.common.Release;
 import io.quorumlog.node.config.ConfigReport;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Option;
 
 /** Runs one node in the foreground until SIGTERM or SIGINT, which start a controlled shutdown. */
 public abstract class NodeCommand implements Callable<Integer> {
-  public static final String VERSION = "Quorumlog 0.6.0";
+  public static final String VERSION = "Quorumlog " + Release.NUMBER;
 
   @Option(
       names = "--config",

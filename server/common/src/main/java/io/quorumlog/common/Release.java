@@ -1,0 +1,9 @@
+package io.quorumlog.common;
+
+/** Identifies this build. */
+public final class Release {
+  /** The version in {@code pom.xml}. */
+  public static final String NUMBER = "0.6.0";
+
+  private Release() {}
+}
