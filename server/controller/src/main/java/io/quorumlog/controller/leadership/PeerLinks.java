@@ -5,11 +5,17 @@ import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.PartitionState;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The links between brokers, on which the choice of a new leader depends. */
 @FunctionalInterface
 public interface PeerLinks {
-  boolean observesAlive(int observerId, int peerId);
+  /** Returns null if {@code observerId} reports nothing about {@code peerId}. */
+  Observation.@Nullable Status findStatus(int observerId, int peerId);
+
+  private boolean observesAlive(int observerId, int peerId) {
+    return findStatus(observerId, peerId) == Observation.Status.ALIVE;
+  }
 
   /** A broker without an entry in {@code heartbeats} observes no peer alive. */
   static PeerLinks fromHeartbeats(Map<Integer, Heartbeat> heartbeats) {
@@ -18,20 +24,19 @@ public interface PeerLinks {
       if (heartbeat != null) {
         for (PeerObservation peer : heartbeat.peers()) {
           if (peer.brokerId() == peerId) {
-            return peer.observation().status() == Observation.Status.ALIVE;
+            return peer.observation().status();
           }
         }
       }
-      return false;
+      return null;
     };
   }
 
-  /** Returns whether {@code candidateId} could lead without losing a follower of the ISR. */
+  /** Returns whether {@code candidateId} reports no failed link to a follower of the ISR. */
   default boolean reachesFollowers(PartitionState state, int candidateId) {
     for (int memberId : state.selectReplicas(state.isrMask())) {
-      if (memberId != candidateId
-          && memberId != state.leaderId()
-          && !observesAlive(candidateId, memberId)) {
+      Observation.Status status = findStatus(candidateId, memberId);
+      if (memberId != state.leaderId() && status != null && status != Observation.Status.ALIVE) {
         return false;
       }
     }

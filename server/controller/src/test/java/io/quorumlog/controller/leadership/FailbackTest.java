@@ -72,9 +72,9 @@ class FailbackTest {
     Failback failback = createFailback(250);
 
     assertThat(
-            failback.planBatch(image, tracker, _ -> Capacity.HIGH, (_, _) -> true, DELAY_NANOS - 1))
+            failback.planBatch(image, tracker, _ -> Capacity.HIGH, (_, _) -> null, DELAY_NANOS - 1))
         .isEmpty();
-    assertThat(failback.planBatch(image, tracker, _ -> Capacity.NONE, (_, _) -> true, DELAY_NANOS))
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.NONE, (_, _) -> null, DELAY_NANOS))
         .isEmpty();
   }
 
@@ -84,7 +84,7 @@ class FailbackTest {
     Failback failback = createFailback(250);
     UUID laggingTopicId = createLaggingTopic("first", 1);
     createLaggingTopic("second", 2);
-    assertThat(failback.planBatch(image, tracker, _ -> Capacity.HIGH, (_, _) -> true, DELAY_NANOS))
+    assertThat(failback.planBatch(image, tracker, _ -> Capacity.HIGH, (_, _) -> null, DELAY_NANOS))
         .isEmpty();
 
     applyRecords(List.of(new MetadataRecord.DeleteTopic(laggingTopicId)));
@@ -106,9 +106,9 @@ class FailbackTest {
                   return method.invoke(image, arguments);
                 });
 
-    failback.planBatch(countingImage, tracker, _ -> Capacity.NONE, (_, _) -> true, DELAY_NANOS);
+    failback.planBatch(countingImage, tracker, _ -> Capacity.NONE, (_, _) -> null, DELAY_NANOS);
     assertThat(lookupCount).hasValueLessThan(10);
-    failback.planBatch(countingImage, tracker, _ -> Capacity.HIGH, (_, _) -> true, DELAY_NANOS);
+    failback.planBatch(countingImage, tracker, _ -> Capacity.HIGH, (_, _) -> null, DELAY_NANOS);
     assertThat(lookupCount).hasValueLessThan(2_000);
     assertThat(Collections.max(returnAllLeaderships(failback, Capacity.HIGH))).isEqualTo(8_192);
   }
@@ -169,7 +169,7 @@ class FailbackTest {
     List<Integer> batchSizes = new ArrayList<>();
     while (failback.isDue(tracker, DELAY_NANOS)) {
       int previousCount = tracker.getLeaderCount(RESTARTED_BROKER_ID);
-      applyRecords(failback.planBatch(image, tracker, _ -> capacity, (_, _) -> true, DELAY_NANOS));
+      applyRecords(failback.planBatch(image, tracker, _ -> capacity, (_, _) -> null, DELAY_NANOS));
       batchSizes.add(tracker.getLeaderCount(RESTARTED_BROKER_ID) - previousCount);
       assertThat(batchSizes.getLast()).isPositive();
     }
