@@ -27,8 +27,13 @@ public final class FeatureLevels {
   /** The lowest level at which a group's record holds each distinct list of topic names once. */
   public static final int SHARES_TOPIC_LISTS = 6;
 
+<<<<<<< HEAD
   /** The lowest level whose metadata records the brokers on which a deposed leader may run. */
   public static final int RECORDS_HANDOVERS = 6;
+=======
+  /** The lowest level at which a log stores a state snapshot as of an offset above its start. */
+  public static final int STORES_STATE_SNAPSHOTS = 6;
+>>>>>>> 8ef599d7 (Send a state snapshot to new and lagging replicas)
 
   /**
    * The lowest level at which this release runs. It reads the metadata of the lower levels, and its

@@ -1,5 +1,8 @@
 package io.quorumlog.replication.partition;
 
+import java.util.Objects;
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.storage.StateSnapshot;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -10,7 +13,7 @@ import io.quorumlog.replication.catchup.CatchUpSession;
 import io.quorumlog.replication.link.AppendEntry;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.PeerLink;
-import io.quorumlog.replication.link.ProducerTransfers;
+import io.quorumlog.replication.link.SnapshotTransfers;
 import io.quorumlog.replication.link.SendSession;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * connection, and it switches only when nothing is in flight. Only live acknowledgements count as
  * progress, because only they are ordered with the follower's {@link ControlMessage.Close}.
  */
-final class PushSession implements SendSession, CatchUpSession {
+final class PushSession implements SendSession, CatchUpSession, SnapshotTransfers.Source {
   private enum State {
     /** Waits for the follower's first answer. After a direct start, it already sends entries. */
     OPENING,
@@ -31,8 +34,8 @@ final class PushSession implements SendSession, CatchUpSession {
     AWAITING_REPAIR,
     /** Reads the leader's whole log before the follower discards its own. */
     VERIFYING,
-    /** Waits for a permit, and reads the producers whose batches the follower will not receive. */
-    READING_PRODUCERS,
+    /** Waits for its turn, and sends the state of the batches that the follower will not receive. */
+SENDING_SNAPSHOT,
     CATCHING_UP,
     LIVE,
     /** The follower knows a later epoch. It still acknowledges the frames that it accepted. */
@@ -60,7 +63,13 @@ final class PushSession implements SendSession, CatchUpSession {
   /** The {@link ControlMessage.Start#matchOffset} of a follower that awaits its repair. */
   private long repairMatchOffset;
 
-  private long caughtUpOffset = Long.MAX_VALUE;
+  /** The start that is sent with the first chunk of a snapshot. */
+private ControlMessage.@Nullable Start snapshotStart;
+
+/** Whether the leader was damaged when it chose {@link #snapshotStart}. */
+private boolean wasLeaderDamaged;
+
+private long caughtUpOffset = Long.MAX_VALUE;
   private long acceptedSequence = Long.MAX_VALUE;
   private long sentOffset;
   private long sentStartOffset;
@@ -230,7 +239,7 @@ final class PushSession implements SendSession, CatchUpSession {
         && (leader.isDamaged() || !follower.isLeaderLogVerified())) {
       verifyLog(follower::handleLeaderLogVerified);
     } else {
-      startSending(start, position.leaderEpoch() == ReadableLog.NO_EPOCH);
+      startSending(start, position.needsSnapshot());
     }
   }
 
@@ -250,8 +259,7 @@ final class PushSession implements SendSession, CatchUpSession {
                     ControlMessage.Prefix.UNREADABLE,
                     log.getEndOffset(),
                     log.getStartOffset(),
-                    repairMatchOffset),
-                true));
+                    repairMatchOffset), /* isSnapshotRequested= */ false));
   }
 
   /**
@@ -280,7 +288,8 @@ final class PushSession implements SendSession, CatchUpSession {
   public void handleClose(ControlMessage.Close close) {
     if (close.knownEpoch() > leader.getLeaderEpoch()) {
       finishOpening();
-      state = State.FENCED;
+      cancelSnapshot();
+state = State.FENCED;
       acceptedSequence = close.acceptedSequence();
 
       leader.getReplica().observeLeaderEpoch(close.knownEpoch());
@@ -380,8 +389,9 @@ final class PushSession implements SendSession, CatchUpSession {
     if (finishOpening()) {
       link.sendControl(new ControlMessage.Cancel(leader.getPartitionId()));
     }
-    state = State.CLOSED;
-    link.getPushStream().removeSession(this);
+    cancelSnapshot();
+state = State.CLOSED;
+link.getPushStream().removeSession(this);
   }
 
   /** Must precede every transition out of OPENING. Returns whether an Open was unanswered. */
@@ -389,47 +399,54 @@ final class PushSession implements SendSession, CatchUpSession {
     return state == State.OPENING && link.getPushStream().finishOpen(this);
   }
 
-  private void startSending(ControlMessage.Start start, boolean isLogEmpty) {
-    if (start.offset() == 0 || (!isLogEmpty && start.prefix() == ControlMessage.Prefix.MATCHING)) {
-      sendStart(start);
-      return;
-    }
-    state = State.READING_PRODUCERS;
-    boolean wasDamaged = leader.isDamaged();
-    link.getProducerTransfers()
-        .requestPermit(
-            permit -> {
-              if (!isReadingProducers()) {
-                permit.release();
-                return;
-              }
-              leader
-                  .getLog()
-                  .encodeProducerBatches(
-                      start.offset(), headers -> sendProducers(start, headers, permit, wasDamaged));
-            });
-  }
-
-  private void sendProducers(
-      ControlMessage.Start start,
-      byte @Nullable [] headers,
-      ProducerTransfers.Permit permit,
-      boolean wasDamaged) {
-    if (!isReadingProducers()) {
-      permit.release();
-    } else if (headers == null || (leader.isDamaged() && !wasDamaged)) {
-      // The follower must not start without the producers, nor discard its log on the strength of
-      // an outdated verification.
-      permit.release();
-      abort();
+  /** A follower that meets a gap which is not predicted here requests a snapshot in its next session. */
+  private void startSending(ControlMessage.Start start, boolean isSnapshotRequested) {
+    if (isSnapshotRequested
+        || (start.offset() > 0 && start.prefix() != ControlMessage.Prefix.MATCHING)
+        || start.offset() < leader.getLog().getCompactedOffset()) {
+      state = State.SENDING_SNAPSHOT;
+      snapshotStart = start;
+      wasLeaderDamaged = leader.isDamaged();
+      link.getSnapshotTransfers().enqueueTransfer(this);
     } else {
       sendStart(start);
-      permit.sendHeaders(id, headers);
+      startEntries();
     }
   }
 
-  private boolean isReadingProducers() {
-    return state == State.READING_PRODUCERS && leader.isReplicating();
+  @Override
+  public @Nullable StateSnapshot openSnapshot() {
+    return leader.isReplicating() ? leader.getLog().openSnapshot(Objects.requireNonNull(snapshotStart).offset()) : null;
+  }
+
+  @Override
+  public boolean announceSnapshot(long offset) {
+    ControlMessage.Start start = Objects.requireNonNull(snapshotStart);
+    if (!leader.isReplicating()) {
+      return false;
+    }
+    if (leader.isDamaged() && !wasLeaderDamaged) {
+      // The follower must not discard its log on the strength of an outdated verification.
+      abort();
+      return false;
+    }
+    sentOffset = start.offset();
+    if (reopenIfBehindLogStart()) {
+      return false;
+    }
+    sendStart(start.withSnapshot(offset));
+    return true;
+  }
+
+  @Override
+  public void handleSnapshotSent() {
+    startEntries();
+  }
+
+  private void cancelSnapshot() {
+    if (state == State.SENDING_SNAPSHOT) {
+      link.getSnapshotTransfers().cancelTransfer(this);
+    }
   }
 
   private void sendStart(ControlMessage.Start start) {
@@ -437,13 +454,21 @@ final class PushSession implements SendSession, CatchUpSession {
     ignoredEntryCount = unackedEntryCount;
     sentOffset = start.offset();
     caughtUpOffset = start.caughtUpOffset();
-    // Writes wait for an ISR member, so its backlog is live traffic.
-    state =
-        follower.isInMaximalIsr() || sentOffset == caughtUpOffset ? State.LIVE : State.CATCHING_UP;
-    ackNeeded = true;
     link.sendControl(start);
+  }
+
+  private void startEntries() {
+    // Writes wait for an ISR member, so its backlog is live traffic.
+    state = follower.isInMaximalIsr() || sentOffset == caughtUpOffset ? State.LIVE : State.CATCHING_UP;
+    ackNeeded = true;
     enqueueEntry();
   }
+
+
+
+
+
+
 
   private void enqueueEntry() {
     if (!queued) {

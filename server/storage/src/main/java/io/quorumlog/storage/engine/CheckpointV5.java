@@ -67,7 +67,7 @@ record CheckpointV5(
           tailFields,
           tombstones,
           inheritedHorizon,
-          /* lastGapEndOffset= */ 0);
+          /* lastGapEndOffset= */ 0, /* snapshot= */ null);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.state.SnapshotState;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -83,7 +85,7 @@ final class CheckpointWriter {
       PartitionId partitionId,
       List<Extent> extents,
       TombstoneState tombstones,
-      SpillState spill,
+      SpillState spill,SnapshotState snapshot,
       boolean hasUnreadableRange,
       boolean hasSkippedBatches,
       long unreadableEndOffset,
@@ -244,7 +246,7 @@ final class CheckpointWriter {
     Set<PartitionId> partitionsWithExpiry = new HashSet<>();
     logs.forEach(
         (partitionId, log) -> {
-          if (log.producers.removeIdleProducers(cutoffMillis, log.highWatermark)) {
+          if (log.producers.removeIdleProducers(cutoffMillis, log.highWatermark, LongSet.of())) {
             partitionsWithExpiry.add(partitionId);
           }
         });
@@ -286,10 +288,10 @@ final class CheckpointWriter {
           .forEach(generation -> badSectorFileNames.add(FileNames.getFrameFileName(generation)));
     }
     if (!badSectorFileNames.isEmpty() || skippedSuffix != null) {
-      skippedBatches.sort(Comparator.comparing(SkippedData.Batch::partitionId));
+      
       new SkippedData(
-              List.copyOf(badSectorFileNames), skippedBatches, skippedSuffix, skippedSuffix != null)
-          .writeFile(disk, number);
+              List.copyOf(badSectorFileNames), SkippedProducers.addProducers(disk, state, producerFiles.toStored().files(), skippedBatches), skippedSuffix, skippedSuffix != null)
+          .writeFile(disk, number, state.featureLevel);
     }
     disk.syncDirectory();
 
@@ -301,7 +303,7 @@ final class CheckpointWriter {
                     partitionId,
                     log.extents,
                     log.tombstones,
-                    log.spill,
+                    log.spill,log.snapshot,
                     log.hasUnreadableRange,
                     partitionsWithSkippedBatches.contains(partitionId),
                     log.unreadableEndOffset,

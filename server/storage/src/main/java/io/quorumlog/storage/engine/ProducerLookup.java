@@ -1,5 +1,10 @@
 package io.quorumlog.storage.engine;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.Set;
+import io.quorumlog.storage.producer.ProducerFileSet;
+import io.quorumlog.storage.producer.ProducerScan;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
@@ -37,7 +42,8 @@ final class ProducerLookup {
   private final RunningClock clock;
   private final long expirationMillis;
   private final SegmentReader segmentReader;
-  private SpilledProducers spilled;
+  private final List<ProducerScan> openScans = new ArrayList<>();
+private SpilledProducers spilled;
   private @Nullable Worker worker;
 
   ProducerLookup(
@@ -86,24 +92,27 @@ final class ProducerLookup {
         onFailure);
   }
 
-  /** Implements {@link ProducerTable#encodeHeaders} for the spilled producers of one log. */
-  void encodeHeaders(
-      PartitionId partitionId,
-      SpillState spill,
-      long endOffset,
-      Runnable onLoss,
-      Consumer<byte[]> onEncoded,
-      Consumer<IOException> onFailure) {
-    List<ProducerFile> files = spilled.files();
-    long cutoffMillis = clock.getMillis() - expirationMillis;
-    submitRead(
-        reader ->
-            new ProducerTable(
-                    reader.listLatestProducers(files, partitionId, spill, endOffset, cutoffMillis))
-                .encodeHeaders(endOffset),
-        onLoss,
-        onEncoded,
-        onFailure);
+  /** Starts a scan of the current files, which are not deleted before {@link #closeScan}. */
+  ProducerScan openScan(PartitionId partitionId, SpillState spill, long endOffset) {
+    var scan = new ProducerScan(spilled.files(), partitionId, spill, endOffset, clock.getMillis() - expirationMillis);
+    openScans.add(scan);
+    return scan;
+  }
+
+  /** Runs one step of {@code scan}. The callbacks are those of {@link #findProducer}. */
+  void readParts(ProducerScan scan, Runnable onLoss, Consumer<List<StoredProducer>> onRead, Consumer<IOException> onFailure) {
+    submitRead(scan::readParts, onLoss, onRead, onFailure);
+  }
+
+  void closeScan(ProducerScan scan) {
+    openScans.remove(scan);
+  }
+
+  /** Returns the names of the files that open scans read. */
+  Set<String> listScannedFileNames() {
+    return openScans.stream()
+        .flatMap(scan -> ProducerFileSet.listFileNames(scan.getFiles()).stream())
+        .collect(Collectors.toSet());
   }
 
   /** Closes all files and calls {@code onClosed}, both after all lookups submitted so far. */

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import java.util.Set;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
@@ -385,7 +386,11 @@ public final class WalLogStore implements LogStore {
     return diskSpace.getHeadroomBytes() / Math.max(1, logs.size());
   }
 
-  long getCoarseTimeMillis() {
+  RunningClock getClock() {
+return clock;
+}
+
+long getCoarseTimeMillis() {
     if (coarseTimeMillis == 0) {
       coarseTimeMillis = clock.getMillis();
     }
@@ -527,7 +532,12 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
-    public StoreState copyState() {
+public Set<String> listPinnedFileNames() {
+return producerLookup.listScannedFileNames();
+}
+
+@Override
+public StoreState copyState() {
       StoreState state = new StoreState();
       state.featureLevel = featureLevel;
       state.hasUnacknowledgedLoss = hasUnacknowledgedLoss;

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.producer;
 
+import io.quorumlog.storage.state.ProducerBlockCodec;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -71,39 +72,24 @@ public record ProducerFileReader(
   }
 
   /**
-   * Returns the batches that end at or below {@code endOffset} of the producers that wrote last
-   * before it. The other parameters are those of {@link #findProducer}.
+   * Returns the entries of the partition's block that follows the one with {@code lastProducerId}.
+   * The result is empty after the last block, or if both copies are damaged.
    */
-  public List<StoredProducer> listLatestProducers(
-      List<ProducerFile> files,
-      PartitionId partitionId,
-      SpillState spill,
-      long endOffset,
-      long cutoffMillis)
+  List<StoredProducer> readNextBlock(ProducerFile file, PartitionId partitionId, long lastProducerId)
       throws IOException {
-    Map<Long, StoredProducer> producersById = new HashMap<>();
-    SegmentReader.BlockVisitor visitor =
-        (copy, block) -> {
-          for (StoredProducer entry : decodeBlock(copy, block, 0, Long.MAX_VALUE)) {
-            StoredProducer part = entry.truncateTo(endOffset);
-            if (part != null && part.lastAppendMillis() >= cutoffMillis) {
-              producersById.merge(part.producerId(), part, StoredProducer::joinParts);
-            }
-          }
-          if (producersById.size() > 2 * ProducerTable.MAX_ENCODED_COUNT) {
-            selectLatest(producersById.values(), Integer.MAX_VALUE).stream()
-                .skip(ProducerTable.MAX_ENCODED_COUNT)
-                .forEach(producer -> producersById.remove(producer.producerId()));
-          }
-          return true;
-        };
-    for (ProducerFile file : files) {
-      if (file.isValidFor(spill)) {
-        readIntactCopy(
-            file, copy -> segmentReader.visitOpaqueBlocks(copy, partitionId, -1, visitor));
-      }
-    }
-    return selectLatest(producersById.values(), ProducerTable.MAX_ENCODED_COUNT);
+    List<StoredProducer> entries = new ArrayList<>();
+    readIntactCopy(
+        file,
+        copy ->
+            segmentReader.visitOpaqueBlocks(
+                copy,
+                partitionId,
+                lastProducerId,
+                (_, block) -> {
+                  entries.addAll(decodeBlock(copy, block, 0, Long.MAX_VALUE));
+                  return false;
+                }));
+    return entries;
   }
 
   /** Returns null if the block is damaged in both copies. */
@@ -116,13 +102,7 @@ public record ProducerFileReader(
         });
   }
 
-  private static List<StoredProducer> selectLatest(
-      Collection<StoredProducer> producers, int count) {
-    return producers.stream()
-        .sorted(Comparator.comparingLong(StoredProducer::getLastEndOffset).reversed())
-        .limit(count)
-        .toList();
-  }
+
 
   private @Nullable StoredProducer findPart(Segment copy, PartitionId partitionId, long producerId)
       throws IOException {

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.producer;
 
+import io.quorumlog.storage.state.ProducerBlockCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;

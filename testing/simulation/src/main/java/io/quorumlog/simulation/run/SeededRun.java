@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.run;
 
+import io.quorumlog.simulation.replica.ProducerAgreement;
 import io.quorumlog.controller.balancer.BalancerService;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterBuilder;
@@ -153,7 +154,9 @@ final class SeededRun {
     if (cleanupTopic != null) {
       cleanupTopic.checkReplicas();
     }
-    // Only leaders serve reads, so a follower's divergence shows only after a failover.
+    partitions.forEach(new ProducerAgreement(cluster)::checkPartition);
+
+// Only leaders serve reads, so a follower's divergence shows only after a failover.
     LOG.info("Crashing the leader of {} to read from a follower", partitions.getFirst());
     cluster.waitUntilConverged();
     cluster.getBroker(cluster.getLeaderId(partitions.getFirst())).getMachine().crash();

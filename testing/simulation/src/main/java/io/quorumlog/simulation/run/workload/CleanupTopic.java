@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.run.workload;
 
+import io.quorumlog.simulation.replica.ProducerAgreement;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.SimulatedNetwork;
 import io.quorumlog.simulation.ClusterNode;
@@ -188,6 +189,7 @@ public final class CleanupTopic {
   /** Checks every replica's records, and all earlier reads. The workloads must have stopped. */
   public void checkReplicas() {
     partitions.forEach(new ReplicaReader(cluster)::recordReplicas);
+partitions.forEach(new ProducerAgreement(cluster)::checkPartition);
     if (recreator != null) {
       recreator.checkReplicas();
     }
