@@ -1,5 +1,6 @@
 package io.quorumlog.controllerclient;
 
+import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
@@ -55,10 +56,10 @@ public record IsrProposal(
    */
   public enum Outcome {
     /** The change is committed. */
-    COMMITTED,
+    @WireTag(0) COMMITTED,
     /** The partition has changed since, possibly by an earlier attempt of this proposal. */
-    SUPERSEDED,
+    @WireTag(1) SUPERSEDED,
     /** The change is refused, and no attempt of it has committed or can commit later. */
-    REFUSED
+    @WireTag(2) REFUSED
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.metadata.ListenerStage;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.NodeSettings;
@@ -89,7 +90,7 @@ public final class ControllerNode implements Node {
     this.balancer =
         new BalancerService(loadReports, settings, TopicSettings.parsePlacement(settings), heaps);
     MetadataLoader loader = new MetadataLoader(loop, NodeSettings.getSupportedLevels(settings));
-    loader.addListener(this::handleDelta);
+    loader.addListener(ListenerStage.FEATURE_LEVEL, delta -> runtime.setFeatureLevel(delta.image().getFeatures().level())); loader.addListener(this::handleDelta);
     LivenessMonitor liveness =
         new LivenessMonitor(
             runtime.createEventLoop("heartbeat"),

@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.NodeSettings;
 import java.util.Map;
@@ -91,8 +92,8 @@ public record BrokerRegistration(
 
   /** Only an active broker may join an ISR. */
   public enum State {
-    FENCED,
-    ACTIVE,
-    SHUTTING_DOWN
+    @WireTag(0) FENCED,
+    @WireTag(1) ACTIVE,
+    @WireTag(2) SHUTTING_DOWN
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.raft;
 
+import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.common.Endpoint;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,12 @@ public record VoterChange(
   /** How an attempt has ended. */
   public enum Outcome {
     /** The new voter set is committed. */
-    COMPLETED,
+    @WireTag(0) COMPLETED,
     /** Another attempt may succeed. */
-    RETRIABLE,
-    DUPLICATE_VOTER,
-    VOTER_NOT_FOUND,
-    REFUSED
+    @WireTag(1) RETRIABLE,
+    @WireTag(2) DUPLICATE_VOTER,
+    @WireTag(3) VOTER_NOT_FOUND,
+    @WireTag(4) REFUSED
   }
 
   /** An outcome, and its reason for the operator. */

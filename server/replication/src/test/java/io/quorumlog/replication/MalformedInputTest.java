@@ -1,5 +1,6 @@
 package io.quorumlog.replication;
 
+import io.quorumlog.common.FeatureLevels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -93,7 +94,7 @@ class MalformedInputTest {
 
   /** Returns a frame that opens a session at offset 0 and appends {@code batch}. */
   private ByteBuf createSessionFrame(ByteBuf batch) {
-    ByteBuf frame = Unpooled.buffer().writeByte(PeerLink.ACK_REQUESTED | PeerLink.SYNC_REQUESTED);
+    ByteBuf frame = Unpooled.buffer().writeByte(FeatureLevels.LATEST).writeByte(PeerLink.ACK_REQUESTED | PeerLink.SYNC_REQUESTED);
     Varints.writeLong(frame, peerLoop.getNanos());
     Varints.writeLong(frame, 0);
     Varints.writeLong(frame, 0);

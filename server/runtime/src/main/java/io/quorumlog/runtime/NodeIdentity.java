@@ -1,5 +1,6 @@
 package io.quorumlog.runtime;
 
+import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 public record NodeIdentity(Role role, int nodeId, UUID directoryId) {
   /** The kind of node. */
   public enum Role {
-    CONTROLLER,
-    BROKER
+    @WireTag(0) CONTROLLER,
+    @WireTag(1) BROKER
   }
 
   private static final VersionedFile<NodeIdentity> FILE =

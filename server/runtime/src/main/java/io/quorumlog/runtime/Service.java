@@ -1,30 +1,35 @@
 package io.quorumlog.runtime;
 
+import io.quorumlog.common.wire.EnumCodes;
+import io.quorumlog.common.wire.WireTag;
 /**
  * A node-to-node protocol. All of them share a node's internal port, and each is served by its own
  * event loop.
  */
 public enum Service {
   /** Votes and log replication between voters. */
-  RAFT,
+  @WireTag(0) RAFT,
   /** Committed metadata entries and snapshots, from a controller to an observer. */
-  METADATA_FETCH,
+  @WireTag(1) METADATA_FETCH,
   /** Heartbeats from a broker to a controller. */
-  HEARTBEAT,
+  @WireTag(2) HEARTBEAT,
   /** Requests from a broker to the active controller. */
-  CONTROLLER,
+  @WireTag(3) CONTROLLER,
   /** A controller's queries to a broker, including the check that its process is alive. */
-  BROKER_PROBE,
+  @WireTag(4) BROKER_PROBE,
   /** Live replication between two brokers. */
-  REPLICATION,
+  @WireTag(5) REPLICATION,
   /** Backlog replication, on its own connection so that it cannot delay live traffic. */
-  REPLICATION_CATCH_UP,
+  @WireTag(6) REPLICATION_CATCH_UP,
   /** A controller's requests for a broker's offsets, from which it computes consumer lag. */
-  MONITORING,
+  @WireTag(7) MONITORING,
   /** A broker's periodic reports of its traffic to a controller. */
-  LOAD_REPORT,
+  @WireTag(8) LOAD_REPORT,
   /** A connection that a controller passes on, between two nodes that cannot reach each other. */
-  RELAY,
+  @WireTag(9) RELAY,
   /** One message from an active broker to a fenced one with which it shares no partition. */
-  FENCING_NOTICE
-}
+  @WireTag(10) FENCING_NOTICE
+;
+
+/** Returns the number that selects this service in a handshake. */
+public int getCode() { return EnumCodes.getCode(this); } }

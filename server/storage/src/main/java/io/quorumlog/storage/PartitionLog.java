@@ -1,5 +1,6 @@
 package io.quorumlog.storage;
 
+import io.quorumlog.common.wire.WireTag;
 import io.netty.buffer.ByteBuf;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -200,14 +201,14 @@ public interface PartitionLog extends ReadableLog {
 
   /** The result of {@link #getDamage}. */
   enum Damage {
-    NONE,
+    @WireTag(0) NONE,
     /**
      * The log is a valid prefix, but synced batches after it may be missing. Ordinary catch-up
      * repairs it.
      */
-    LOST_TAIL,
+    @WireTag(1) LOST_TAIL,
     /** Batches or producer state are unreadable, and the tail may be lost as well. */
-    UNREADABLE_RANGE
+    @WireTag(2) UNREADABLE_RANGE
   }
 
   /** The result of {@link #checkSequence}. */

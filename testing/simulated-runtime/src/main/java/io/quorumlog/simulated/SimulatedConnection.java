@@ -125,7 +125,9 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
-  public boolean isOpen() {
+  public int getFeatureLevel() { return Objects.requireNonNull(loop).process.getFeatureLevel(); }
+
+@Override public boolean isOpen() {
     return open;
   }
 

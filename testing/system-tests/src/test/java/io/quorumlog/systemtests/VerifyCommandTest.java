@@ -1,5 +1,7 @@
 package io.quorumlog.systemtests;
 
+import java.nio.file.Files;
+import io.quorumlog.common.FeatureLevels;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -29,7 +31,34 @@ class VerifyCommandTest {
 
   @Test
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
-  void completesOperationsDuringFaults(@TempDir Path directory) throws Exception {
+  void upgradesFromPreviousReleaseAndRollsBack(@TempDir Path directory) throws Exception {
+Path builder = Path.of(System.getProperty("quorumlog.launcher")).resolveSibling("build-previous-release");
+String launcherPath = Commands.runProgram("", List.of(builder.toString())).getSuccessfulOutput().strip();
+
+verifyUpgrade(directory, launcherPath, /* usesFullStop= */ true, "KILL_BROKER");
+}
+
+@Test @Timeout(value = 10, unit = TimeUnit.MINUTES)
+void upgradesAndRollsBackWithMixedLevelRanges(@TempDir Path directory) throws Exception {
+Path launcher = directory.resolve("quorumlog");
+Files.writeString(launcher, """
+        #!/bin/sh
+        export QUORUMLOG_JAVA_OPTS="$QUORUMLOG_JAVA_OPTS -Dquorumlog.simulated.feature.level.max=%d"
+        exec '%s' "$@"
+        """.formatted(FeatureLevels.LATEST - 1, System.getProperty("quorumlog.launcher")));
+assertThat(launcher.toFile().setExecutable(true)).isTrue();
+
+verifyUpgrade(directory.resolve("output"), launcher.toString(), /* usesFullStop= */ false, "KILL_BROKER_AND_ACTIVE_CONTROLLER,CUT_RANDOM_LINKS");
+}
+
+private static void verifyUpgrade(Path outputDirectory, String launcherPath, boolean usesFullStop, String faultKinds) throws Exception {
+String report = Commands.runQuorumlog("verify", "--out", outputDirectory, "--seed=1", "--controllers=3", "--brokers=3", "--set=log.checkpoint.interval.ms=1000", "--set=metadata.log.max.entries.between.snapshots=20", "--upgrade-from=" + launcherPath, "--full-stop=" + usesFullStop, "--kinds=" + faultKinds).getSuccessfulOutput();
+
+assertThat(report).containsSubsequence("UPGRADE", "DOWNGRADE", "UPGRADE").doesNotContain("VIOLATED");
+}
+
+@Test @Timeout(value = 10, unit = TimeUnit.MINUTES)
+void completesOperationsDuringFaults(@TempDir Path directory) throws Exception {
     String report =
         Commands.runQuorumlog(
                 "verify",

@@ -1,5 +1,14 @@
 package io.quorumlog.systemtests;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.quorumlog.common.wire.Since;
+import java.util.stream.IntStream;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
+import java.util.Objects;
+import io.quorumlog.common.wire.MessageLevels;
+import io.quorumlog.common.FeatureLevels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -31,8 +40,11 @@ class WireFormatTest {
   private final Set<Class<?>> visitedTypes = new HashSet<>();
   private final Set<String> layouts = new TreeSet<>();
 
-  @Test
-  void keepsEveryLayout() throws Exception {
+  private int level;
+
+static IntStream listLevels() { return IntStream.rangeClosed(MessageLevels.MIN_READABLE, FeatureLevels.LATEST); }
+
+@ParameterizedTest @MethodSource("listLevels") void keepsEveryLayout(int level) throws Exception { this.level = level;
     for (JavaClass owner :
         new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -46,11 +58,11 @@ class WireFormatTest {
         }
       }
     }
-    Path actualFile = Files.write(Path.of("target/wire-formats.txt"), layouts);
+    String fileName = "wire-formats-%d.txt".formatted(level); Path actualFile = Files.write(Path.of("target", fileName), layouts);
 
     assertThat(actualFile)
         .as("layouts; docs/development/testing.md explains how to add one")
-        .hasSameTextualContentAs(Path.of("src/test/resources/wire-formats.txt"));
+        .hasSameTextualContentAs(Path.of("src/test/resources", fileName));
   }
 
   private void addLayout(Class<?> type) {
@@ -59,22 +71,28 @@ class WireFormatTest {
     }
     Stream<String> parts;
     if (type.isEnum()) {
-      parts = Arrays.stream(type.getEnumConstants()).map(constant -> ((Enum<?>) constant).name());
+      parts = Arrays.stream(type.getFields()).filter(field -> field.isEnumConstant() && existsAtLevel(field)).map(WireFormatTest::describeConstant).sorted();
     } else if (type.isRecord()) {
       parts =
-          Arrays.stream(type.getRecordComponents())
+          Arrays.stream(type.getRecordComponents()).filter(this::existsAtLevel)
               .map(
                   component ->
-                      describeType(component.getAnnotatedType()) + " " + component.getName());
+                      describeType(component.getAnnotatedType()) + " " + component.getName() + describeDefault(component));
     } else {
-      parts = Arrays.stream(type.getPermittedSubclasses()).map(this::describeSubtype).sorted();
+      parts = Arrays.stream(type.getPermittedSubclasses()).filter(this::existsAtLevel).map(this::describeSubtype).sorted();
     }
     layouts.add(
         type.getCanonicalName().replace("io.quorumlog.", "")
             + parts.collect(Collectors.joining(", ", "(", ")")));
   }
 
-  private String describeSubtype(Class<?> subtype) {
+  private boolean existsAtLevel(AnnotatedElement element) { Since since = element.getAnnotation(Since.class); return since == null || since.value() <= level; }
+
+private static String describeDefault(AnnotatedElement component) { Since since = component.getAnnotation(Since.class); return since == null || since.defaultValue() == 0 ? "" : " default " + since.defaultValue(); }
+
+private static String describeConstant(Field constant) { WireTag tag = Objects.requireNonNull(constant.getAnnotation(WireTag.class), constant + " needs a @WireTag"); return constant.getName() + "=" + tag.value(); }
+
+private String describeSubtype(Class<?> subtype) {
     addLayout(subtype);
     WireTag tag = subtype.getAnnotation(WireTag.class);
     return subtype.getSimpleName() + (tag == null ? "" : "=" + tag.value());

@@ -27,12 +27,12 @@ public record ClassicMembership(
 
   /** The steps of a rebalance. */
   public enum Phase {
-    EMPTY("Empty"),
+    @WireTag(0) EMPTY("Empty"),
     /** The coordinator collects JoinGroup requests. The previous generation is still valid. */
-    PREPARING_REBALANCE("PreparingRebalance"),
+    @WireTag(1) PREPARING_REBALANCE("PreparingRebalance"),
     /** The generation is fixed and awaits the leader's assignment. */
-    COMPLETING_REBALANCE("CompletingRebalance"),
-    STABLE("Stable");
+    @WireTag(2) COMPLETING_REBALANCE("CompletingRebalance"),
+    @WireTag(3) STABLE("Stable");
 
     private final String stateName;
 

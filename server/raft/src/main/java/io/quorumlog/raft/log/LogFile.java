@@ -1,5 +1,6 @@
 package io.quorumlog.raft.log;
 
+import io.quorumlog.common.wire.StoredLevels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.raft.cluster.VoterSet;
@@ -143,8 +144,8 @@ final class LogFile {
 
   private static VoterSet decodeVoters(int formatVersion, ByteBuf body) {
     return formatVersion == FORMAT_VERSION
-        ? VoterSet.CODEC.decodeFully(body)
-        : VoterSet.VoterSetV1.CODEC.decodeFully(body).convertToCurrent();
+        ? VoterSet.CODEC.decodeFully(body, StoredLevels.IMPLICIT_LEVEL)
+        : VoterSet.VoterSetV1.CODEC.decodeFully(body, StoredLevels.IMPLICIT_LEVEL).convertToCurrent();
   }
 
   private static boolean hasValidEntry(ByteBuffer bytes) {

@@ -1,5 +1,7 @@
 package io.quorumlog.raft.log;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.StoredLevels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -25,7 +27,7 @@ record SnapshotFiles(Disk disk) {
     static final WireCodec<SnapshotV2> CODEC = WireCodec.forType(SnapshotV2.class);
 
     static Snapshot decodeSnapshot(ByteBuf input) {
-      SnapshotV2 stored = CODEC.decodeFully(input);
+      SnapshotV2 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
       return new Snapshot(stored.position, stored.history, null, stored.bytes);
     }
   }
@@ -39,7 +41,7 @@ record SnapshotFiles(Disk disk) {
     static final WireCodec<SnapshotV3> CODEC = WireCodec.forType(SnapshotV3.class);
 
     static Snapshot decodeSnapshot(ByteBuf input) {
-      SnapshotV3 stored = CODEC.decodeFully(input);
+      SnapshotV3 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
       VoterSet voters = stored.voters == null ? null : stored.voters.convertToCurrent();
       return new Snapshot(stored.position, stored.history, voters, stored.bytes);
     }
@@ -50,7 +52,7 @@ record SnapshotFiles(Disk disk) {
     // The state is the last component. It can take a fifth of the heap, so it is not copied.
     ByteBuf prefix = Unpooled.buffer();
     CODEC.encode(
-        new Snapshot(snapshot.position(), snapshot.history(), snapshot.voters(), new byte[0]),
+        new Snapshot(snapshot.position(), snapshot.history(), snapshot.voters(), new byte[0]), FeatureLevels.MIN_SUPPORTED,
         prefix);
     Varints.writeLong(prefix.writerIndex(prefix.writerIndex() - 1), snapshot.bytes().length);
     try {

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.catchup;
 
+import io.quorumlog.common.wire.MessageLevels;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.replication.link.AckQueue;
@@ -35,7 +36,7 @@ final class CatchUpReceiver implements ConnectionHandler {
   @Override
   public void handleFrame(ByteBuf frame) {
     if (link != null) {
-      link.getReceiveStream().handleEntry(frame);
+      MessageLevels.readLevel(frame); link.getReceiveStream().handleEntry(frame);
       acks.addFrame(true);
       sendAckIfSynced();
       return;
@@ -53,7 +54,7 @@ final class CatchUpReceiver implements ConnectionHandler {
 
   void sendAckIfSynced() {
     if (store.isAcceptingCatchUp() && acks.advanceSyncedSequence()) {
-      connection.sendFrame(output -> Varints.writeLong(output, acks.getSyncedSequence()));
+      connection.sendFrame(output -> {MessageLevels.writeLevel(output, connection.getFeatureLevel()); Varints.writeLong(output, acks.getSyncedSequence()); });
     }
   }
 

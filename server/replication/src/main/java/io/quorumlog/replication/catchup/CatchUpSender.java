@@ -1,5 +1,6 @@
 package io.quorumlog.replication.catchup;
 
+import io.quorumlog.common.wire.MessageLevels;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.Varints;
@@ -77,7 +78,7 @@ final class CatchUpSender implements ConnectionHandler {
 
   @Override
   public void handleFrame(ByteBuf frame) {
-    long sequence = Varints.readLong(frame);
+    MessageLevels.readLevel(frame); long sequence = Varints.readLong(frame);
     if (sequence <= ackedSequence || sequence > ackedSequence + unackedChunks.size()) {
       throw new MalformedMessageException(
           "catch-up sequence=%d does not follow %d with %d chunks in flight"
@@ -247,6 +248,6 @@ final class CatchUpSender implements ConnectionHandler {
     }
     unackedChunks.add(new SentChunk(session, sizeBytes, reachedEnd));
     unackedBytes += sizeBytes;
-    connection.sendFrame(output -> session.writeCatchUpEntry(output, slice));
+    connection.sendFrame(output -> { MessageLevels.writeLevel(output, environment.runtime().getFeatureLevel()); session.writeCatchUpEntry(output, slice); });
   }
 }

@@ -291,7 +291,9 @@ final class SystemConnection implements Connection {
   }
 
   @Override
-  public boolean isOpen() {
+  public int getFeatureLevel() { return loop.runtime.getFeatureLevel(); }
+
+@Override public boolean isOpen() {
     return open;
   }
 

@@ -1,5 +1,7 @@
 package io.quorumlog.runtime.system;
 
+import io.quorumlog.common.wire.StoredLevels;
+import io.quorumlog.common.FeatureLevels;
 import io.netty.channel.Channel;
 import io.netty.util.internal.PlatformDependent;
 import io.quorumlog.common.DurationHistogram;
@@ -58,6 +60,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private final MemoryBudget totalMemoryBudget =
       new MemoryBudget(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
   private volatile MemoryBudget memoryBudget = totalMemoryBudget;
+  private volatile int featureLevel = FeatureLevels.MIN_SUPPORTED;
 
   // Confined to the broker's main loop.
   private int replicaCount;
@@ -237,7 +240,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   }
 
   @Override
-  public void countEvent(String eventName) {
+  public int getFeatureLevel() { return featureLevel; }
+
+@Override public void setFeatureLevel(int clusterLevel) { featureLevel = StoredLevels.getFormatLevel(clusterLevel); }
+
+@Override public void countEvent(String eventName) {
     eventCounts.computeIfAbsent(eventName, _ -> new LongAdder()).increment();
   }
 

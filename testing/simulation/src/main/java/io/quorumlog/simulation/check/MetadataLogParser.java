@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.check;
 
+import io.quorumlog.common.wire.StoredLevels;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.raft.cluster.VoterSet;
 import java.nio.ByteBuffer;
@@ -63,7 +64,7 @@ public final class MetadataLogParser {
       votersByOffset.put(
           offset,
           VoterSet.CODEC.decodeFully(
-              Unpooled.wrappedBuffer(bytes.slice(position + HEADER_BYTES, payloadBytes))));
+              Unpooled.wrappedBuffer(bytes.slice(position + HEADER_BYTES, payloadBytes)), StoredLevels.IMPLICIT_LEVEL));
     }
     epochs.add(markedEpoch & Integer.MAX_VALUE);
     position += HEADER_BYTES + payloadBytes;

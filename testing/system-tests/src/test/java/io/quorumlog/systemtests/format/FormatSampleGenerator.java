@@ -81,7 +81,7 @@ class FormatSampleGenerator {
       startReassignmentToStoppedBroker();
 
       killAllNodes();
-      DataArchives.writeArchive(cluster.getDirectory(), FormatSample.ARCHIVE_FILE);
+      DataArchives.writeArchive(cluster.getDirectory(), Path.of("target/format-sample.zip"));
     }
   }
 

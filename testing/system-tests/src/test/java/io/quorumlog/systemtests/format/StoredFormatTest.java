@@ -62,7 +62,7 @@ class StoredFormatTest {
         TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
       restoreData(cluster, FIRST_ARCHIVE_FILE);
 
-      checkSample(cluster, List.of("orders", "prices", "moving", "pending"));
+      checkSample(cluster, List.of("orders", "prices", "moving", "pending"), 5);
       checkLogin(cluster);
     }
   }
@@ -82,7 +82,12 @@ class StoredFormatTest {
     checkArchive(FormatSample.ARCHIVE_FILE);
   }
 
-  private static void checkArchive(Path archiveFile) throws Exception {
+  /** Reads the output of {@link FormatSampleGenerator}. */
+@Test void readsDataOfLevelSix() throws Exception { checkArchive(Path.of("src/test/resources/format-0.6.zip"), 6); }
+
+private static void checkArchive(Path archiveFile) throws Exception { checkArchive(archiveFile, 5); }
+
+private static void checkArchive(Path archiveFile, int expectedLevel) throws Exception {
     try (var cluster =
         TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
       restoreData(cluster, archiveFile);
@@ -91,7 +96,7 @@ class StoredFormatTest {
       assertThat(runDump(cluster, 9001, "metadata-log"))
           .contains("SetRecoveryStates", "SetWalPositions", "PinTopic");
 
-      checkSample(cluster, List.of("orders", "prices", "moving", "pending", "recovered"));
+      checkSample(cluster, List.of("orders", "prices", "moving", "pending", "recovered"), expectedLevel);
       assertThat(readValues(cluster, FormatSample.RECOVERED.topic()))
           .containsExactly("shared", "elected");
       checkLogin(cluster);
@@ -131,7 +136,7 @@ class StoredFormatTest {
   }
 
   /** Starts the stopped {@code cluster}, and checks what the samples of all releases hold. */
-  private static void checkSample(TemporaryCluster cluster, List<String> topicNames)
+  private static void checkSample(TemporaryCluster cluster, List<String> topicNames, int expectedLevel)
       throws Exception {
     // Before the start, because a node would repair what it cannot read from the others.
     checkFiles(cluster);
@@ -140,7 +145,7 @@ class StoredFormatTest {
 
     try (Admin admin = Clients.createAdmin(cluster)) {
       checkRecords(cluster, admin, producerId);
-      checkMetadata(admin, topicNames);
+      checkMetadata(admin, topicNames, expectedLevel);
       checkGroups(admin);
     }
   }
@@ -177,9 +182,8 @@ class StoredFormatTest {
     assertThat(readValues(cluster, "moving")).containsExactly("moved");
   }
 
-  private static void checkMetadata(Admin admin, List<String> topicNames) throws Exception {
-    assertThat(fetchFeatureLevel(admin)).isEqualTo(5);
-    assertThat(admin.listTopics().names().get()).hasSameElementsAs(topicNames);
+  private static void checkMetadata(Admin admin, List<String> topicNames, int expectedLevel) throws Exception {
+    assertThat(fetchFeatureLevel(admin)).isEqualTo(expectedLevel); assertThat(admin.listTopics().names().get()).hasSameElementsAs(topicNames);
     assertThat(admin.describeAcls(AclBindingFilter.ANY).values().get())
         .containsExactly(FormatSample.READ_ACL);
     assertThat(admin.describeClientQuotas(ClientQuotaFilter.all()).entities().get())

@@ -1,5 +1,6 @@
 package io.quorumlog.verify.fault;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.quorumlog.launcher.ClusterConfigurator;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
@@ -38,7 +39,7 @@ public final class FaultyCluster {
   private static final int RACK_COUNT = 3;
 
   private final ClusterDirectory directory;
-  private final ClusterProcesses processes;
+  private final ClusterProcesses processes; private final Map<Integer, String> launcherPathsByNodeId = new ConcurrentHashMap<>();
   private final List<NamespaceNetwork.Link> blockedLinks = new ArrayList<>();
   private final Set<Integer> pausedIds = new TreeSet<>();
 
@@ -53,11 +54,11 @@ public final class FaultyCluster {
 
   /** Creates the namespaces and starts the cluster. */
   public FaultyCluster(
-      Path path, int controllerCount, int brokerCount, Map<String, String> overrides)
+      Path path, int controllerCount, int brokerCount, Map<String, String> overrides, String launcherPath)
       throws IOException, InterruptedException {
     directory = new ClusterDirectory(path);
     processes =
-        new ClusterProcesses(directory, node -> NamespaceNetwork.getHostCommand(node.host()));
+        new ClusterProcesses(directory, node -> NamespaceNetwork.getHostCommand(node.host()), node -> ClusterProcesses.getNodeCommand(launcherPathsByNodeId.getOrDefault(node.id(), launcherPath), node));
     Topology topology =
         new Topology(
             IntStream.range(0, controllerCount + brokerCount)
@@ -252,7 +253,10 @@ public final class FaultyCluster {
     endMaintenance(nodeIds);
   }
 
-  private void startNodes(List<Integer> nodeIds) throws IOException {
+  /** Selects the release with which {@code nodeIds} start from now on. */
+void setLauncher(List<Integer> nodeIds, String launcherPath) { nodeIds.forEach(nodeId -> launcherPathsByNodeId.put(nodeId, launcherPath)); }
+
+private void startNodes(List<Integer> nodeIds) throws IOException {
     processes.spawnNodes(getNodes(nodeIds).stream().filter(this::isExpectedToRun).toList());
   }
 
