@@ -125,7 +125,7 @@ public final class BrokerNode implements Node {
     }
     history =
         new IncarnationHistory(
-            runtime, loop, identity, store.getRecoveredPosition(), hasMetadataLog);
+            runtime, loop, identity, store.getRecoveredPosition());
     // This sync listener must be the first, because the later ones send acknowledgements.
     store.addSyncListener(() -> history.recordSync(store.getSyncedPosition()));
     MetadataLoader metadata =

@@ -21,12 +21,15 @@ public final class FeatureLevels {
   /** The lowest level whose metadata image lists the latest deletions of topics. */
   public static final int RECORDS_TOPIC_DELETIONS = 5;
 
+<<<<<<< HEAD
   /** The lowest level at which only an election or a leader drops an outdated commit bound. */
   public static final int KEEPS_OUTDATED_BOUNDS = 5;
 
   /** The lowest level at which a group's record holds each distinct list of topic names once. */
   public static final int SHARES_TOPIC_LISTS = 6;
 
+=======
+>>>>>>> aa75b30c (Delete the outdated commit bound from elections)
   /**
    * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
    * first active controller raises such a cluster to this level.

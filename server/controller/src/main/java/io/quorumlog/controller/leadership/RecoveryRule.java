@@ -33,10 +33,6 @@ import org.jspecify.annotations.Nullable;
  * acknowledged records, so it leads until a follower has copied them. And no log leads that ends
  * below an offset which is known to be committed. A log whose last records no follower can copy is
  * passed over, and saves the readable ones as after an unclean election.
- *
- * <p>If the controllers may have lost changes of the partition, no log has a proof, and every
- * replica is a candidate. If one has no log, the partition may have moved, and nobody leads until
- * that move is repeated.
  */
 public final class RecoveryRule {
   private static final Comparator<ReplicaPosition> COMPLETENESS =
@@ -98,7 +94,7 @@ public final class RecoveryRule {
       ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
     RecoveryState recovery = image.getRecoveryStates().getState(partitionId);
     List<ReplicaPosition> positions = new ArrayList<>(state.replicas().length);
-    int candidateMask = recovery.getCandidateMask(state);
+    int candidateMask = state.getCandidateMask();
     boolean missesActiveBroker = false;
     boolean missesInactiveBroker = false;
     boolean missesUnregisteredBroker = false;
@@ -140,8 +136,7 @@ public final class RecoveryRule {
     }
     if (intactElrCount == 0
         || best == null
-        || (recovery.hasOutdatedBound()
-            && (best.getLatestEpoch() < 0 || mayHaveMoved(image, partitionId, state, answers)))
+        
         || best.endOffset() < findCommittedOffset(recovery, positions)) {
       return new Outcome.NoCompleteReplica();
     }
@@ -190,6 +185,7 @@ public final class RecoveryRule {
   }
 
   /**
+<<<<<<< HEAD
    * Returns whether an original replica has deleted its log, as after a move, and the target
    * replicas do not all have one. Any remaining log may then be that of a broker which missed the
    * move.
@@ -220,6 +216,12 @@ public final class RecoveryRule {
       PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
     return (recovery.getCandidateMask(state) & state.getReplicaBit(brokerId)) == 0
         && position.getLatestEpoch() < recovery.uncleanLeaderEpoch();
+=======
+   * Returns whether the log is no candidate, and belongs to a history that an unclean election or a metadata recovery has ended. Its epoch then says nothing about its completeness.
+   */
+  private static boolean isSuperseded(PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
+    return (state.getCandidateMask() & state.getReplicaBit(brokerId)) == 0 && position.getLatestEpoch() < recovery.uncleanLeaderEpoch();
+>>>>>>> aa75b30c (Delete the outdated commit bound from elections)
   }
 
   /** Returns an offset that every complete log reaches. */
@@ -268,9 +270,8 @@ public final class RecoveryRule {
   /** Returns whether the undamaged log of an ISR or ELR member is known to be complete. */
   static boolean hasProof(
       PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
-    return !recovery.hasOutdatedBound()
-        && ((state.unverifiedMask() & state.getReplicaBit(brokerId)) == 0
-            || reachesBound(position, recovery.commitBound()));
+    return (state.unverifiedMask() & state.getReplicaBit(brokerId)) == 0
+            || reachesBound(position, recovery.commitBound());
   }
 
   private static boolean reachesBound(ReplicaPosition position, @Nullable CommitBound bound) {
