@@ -5,8 +5,8 @@ import io.quorumlog.metadata.Handovers.Location;
 import io.quorumlog.metadata.Handovers.Reservation;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.SortedSet;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Applies the batch that ends at {@code endOffset} to a copy of the {@link Handovers}. */
 final class HandoverEditor {
   private final long endOffset;
-  private final SortedMap<String, Reservation> reservations;
-  private final SortedMap<Integer, DetachedProcess> detachedProcesses;
-  private final SortedSet<Integer> stoppedBrokerIds;
+  private final NavigableMap<String, Reservation> reservations;
+  private final NavigableMap<Integer, DetachedProcess> detachedProcesses;
+  private final NavigableSet<Integer> stoppedBrokerIds;
 
   HandoverEditor(Handovers previous, long endOffset) {
     this.endOffset = endOffset;
@@ -67,8 +67,8 @@ final class HandoverEditor {
 
   Handovers buildHandovers() {
     return new Handovers(
-        Collections.unmodifiableSortedMap(reservations),
-        Collections.unmodifiableSortedMap(detachedProcesses),
+        Collections.unmodifiableNavigableMap(reservations),
+        Collections.unmodifiableNavigableMap(detachedProcesses),
         List.copyOf(stoppedBrokerIds));
   }
 }

@@ -294,6 +294,9 @@ final class ImageEditor {
   }
 
   private HandoverEditor editHandovers() {
+    if (!recordsHandovers()) {
+      throw createViolation("records a handover at feature level " + features.level());
+    }
     if (handovers == null) {
       handovers = new HandoverEditor(previous.getHandovers(), endOffset);
     }

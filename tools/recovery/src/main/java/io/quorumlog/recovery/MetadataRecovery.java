@@ -21,9 +21,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -63,7 +63,7 @@ public final class MetadataRecovery {
   private final NodeInventory base;
   private final ClusterImage baseImage;
   private final LostTopics lostTopics;
-  private final Map<PartitionId, SortedMap<Integer, LogInventory>> logsByPartition =
+  private final Map<PartitionId, NavigableMap<Integer, LogInventory>> logsByPartition =
       new HashMap<>();
   private final Map<Integer, UUID> directoryIdsByNodeId = new HashMap<>();
   private final SortedSet<Integer> absentIds = new TreeSet<>();
@@ -227,7 +227,7 @@ public final class MetadataRecovery {
     for (TopicImage topic : image.getTopics()) {
       for (int index = 0; index < topic.getPartitionCount(); index++) {
         var partitionId = new PartitionId(topic.getId(), index);
-        SortedMap<Integer, LogInventory> logs = new TreeMap<>(getLogs(partitionId));
+        NavigableMap<Integer, LogInventory> logs = new TreeMap<>(getLogs(partitionId));
         Arrays.stream(topic.getPartition(index).replicas())
             .filter(directoryIdsByNodeId::containsKey)
             .forEach(brokerId -> logs.putIfAbsent(brokerId, LogInventory.createEmpty(partitionId)));
@@ -278,8 +278,8 @@ public final class MetadataRecovery {
     }
   }
 
-  private SortedMap<Integer, LogInventory> getLogs(PartitionId partitionId) {
-    return logsByPartition.getOrDefault(partitionId, Collections.emptySortedMap());
+  private NavigableMap<Integer, LogInventory> getLogs(PartitionId partitionId) {
+    return logsByPartition.getOrDefault(partitionId, Collections.emptyNavigableMap());
   }
 
   private static ClusterImage applyRecords(ClusterImage image, List<MetadataRecord> records) {

@@ -12,9 +12,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -45,7 +45,7 @@ record PartitionPlan(
   static PartitionPlan planPartition(
       ClusterImage image,
       PartitionId partitionId,
-      SortedMap<Integer, LogInventory> logs,
+      NavigableMap<Integer, LogInventory> logs,
       Set<Integer> absentIds,
       Set<Integer> replacedIds) {
     PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
@@ -150,7 +150,7 @@ record PartitionPlan(
   }
 
   private static List<Integer> selectBrokers(
-      SortedMap<Integer, LogInventory> logs, Predicate<LogInventory> filter) {
+      NavigableMap<Integer, LogInventory> logs, Predicate<LogInventory> filter) {
     return logs.entrySet().stream()
         .filter(entry -> filter.test(entry.getValue()))
         .map(Map.Entry::getKey)
