@@ -183,8 +183,6 @@ observations from before feature level 4.
 
 These were seen in a model's review of the code, and have not been reproduced:
 
-- A move to a single replica that removes an ISR follower [verifies no tail](bugs/move-bypasses-tail-verification.md).
-- After an undetected rollback of all other candidates, a disk that replaces an older copy of itself may truncate without saving. So may one whose partition has moved off it meanwhile.
 - A cut-off broker with only unreplicated partitions may describe a topic with its earlier replicas, which `decommission` and `remove-node` would trust.
 - A KafkaJS retry above 1.6 MB on a 512 MiB broker may be refused repeatedly if its producer's state is only on disk.
 - A Sarama release that sets the maximum timestamp and sends Produce 7 without a software name, and whose `ClientID` does not start with `sarama`, has its retries compared, so one that an interceptor has changed is stored twice.

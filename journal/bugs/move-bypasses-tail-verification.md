@@ -12,7 +12,8 @@ A cancellation to several replicas keeps an added ISR member until a second orig
 
 **Cost.** Such a move waits for one proposal. If the tail is unreadable, it waits until an ELR member runs or all are unregistered. Such a cancellation stays in progress while the other original replicas are down.
 
-**Limits.** A move to a single replica that removes a follower from the ISR verifies nothing. Damage in the records then in flight has the effect of any later damage to an unreplicated partition.
+**A move to one replica** first verified nothing if it removed an ISR follower. Now the leader proposes the target as the whole ISR, and the controller completes the move once that replica has released the ELR.
+With a min ISR above 1, writes get a retriable error in between. See `doesNotCommitUnreadableTailAfterMoveThatRemovesIsrFollower`.
 
 **Test.** `ElectionEvidenceTest`: `doesNotCommitUnreadableTailAfterReassignmentWithoutElrMembers`, `doesNotCommitUnreadableTailAfterMoveToLeaderAlone`,
 `doesNotCommitUnreadableTailAfterMoveToLeaderAloneBelowMinIsr` and `doesNotCommitUnreadableTailAfterCancellation`.

@@ -15,6 +15,8 @@ now saves what its first leader makes it truncate.
 
 A replica cannot tell whether its records above the high watermark were acknowledged, and saving them always would leave files after ordinary failovers. So by reading, a disk that is put back is not covered
 if it replaces an older copy of itself whose WAL is still shorter. That needs an undetected rollback of all other candidates. [Another restart](replaced-disk-forgotten-at-restart.md) is covered.
+That case was later reproduced (`savesRecordsOfDiskThatReplacesOlderCopyOfItself`) and fixed: a disk whose history lacks the last registered process also counts as replaced.
+Saving after every unverified start was not built, because it would leave files after each power loss.
 
 **Cost.** An unregistration no longer drops the commit bound, so a log that ends below it needs `recover`. A move onto an unregistered candidate cannot be cancelled below the min ISR, only redirected.
 

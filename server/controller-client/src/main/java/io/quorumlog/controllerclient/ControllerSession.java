@@ -21,6 +21,12 @@ public interface ControllerSession {
    */
   long getBrokerEpoch();
 
+  /**
+   * Returns the end offset of the local metadata log at start-up, or 0 if that log had not caught
+   * up since it was empty or damaged.
+   */
+  long getRecoveredMetadataOffset();
+
   /** Returns whether a controller that knows a quorum leader has answered a heartbeat recently. */
   boolean isQuorumReachable();
 

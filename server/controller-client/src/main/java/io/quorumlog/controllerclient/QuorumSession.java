@@ -141,6 +141,11 @@ public final class QuorumSession implements ControllerSession {
   }
 
   @Override
+  public long getRecoveredMetadataOffset() {
+    return observer.getRecoveredEndOffset();
+  }
+
+  @Override
   public boolean isQuorumReachable() {
     return quorumReachable;
   }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param rack empty if the broker has none
  * @param walPosition the highest synced WAL position recorded for this incarnation
  * @param rolledBack whether the broker registered below its recorded WAL position, or with another
- *     directory id. It outlasts restarts and state changes until all replicas have caught up
+ *     directory or another copy of it. It outlasts restarts and state changes until all replicas
+ *     have caught up
  */
 public record BrokerRegistration(
     int brokerId,

@@ -244,7 +244,9 @@ final class ImageEditor {
             // Snapshots of lower levels list no deletions, and a replay must give the same image.
             features.level() < FeatureLevels.RECORDS_TOPIC_DELETIONS
                 ? previous.getTopicDeletions()
-                : previous.getTopicDeletions().addDeletions(deletedTopics.values(), endOffset),
+                : previous
+                    .getTopicDeletions()
+                    .addDeletions(deletedTopics.values(), endOffset, features.level()),
             handovers == null ? previous.getHandovers() : handovers.buildHandovers(),
             security,
             features),

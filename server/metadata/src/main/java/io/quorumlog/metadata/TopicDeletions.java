@@ -1,8 +1,12 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest deletions of topics, which a lagging broker may not have applied yet.
@@ -14,15 +18,28 @@ public record TopicDeletions(List<Deletion> deletions, long omittedEndOffset) {
   public static final int MAX_DELETION_COUNT = 1000;
   static final TopicDeletions EMPTY = new TopicDeletions(List.of(), 0);
 
-  /** A topic's name, and the end offset of the entry that deleted it. */
-  public record Deletion(String topicName, long endOffset) {}
+  /**
+   * A topic, and the end offset of the entry that deleted it.
+   *
+   * @param topicId null if it was deleted below {@link FeatureLevels#DELETED_TOPIC_IDS}
+   */
+  public record Deletion(String topicName, long endOffset, @Since(6) @Nullable UUID topicId) {}
 
-  TopicDeletions addDeletions(Collection<? extends TopicImage> topics, long endOffset) {
+  public boolean containsTopic(UUID topicId) {
+    return deletions.stream().anyMatch(deletion -> topicId.equals(deletion.topicId()));
+  }
+
+  TopicDeletions addDeletions(
+      Collection<? extends TopicImage> topics, long endOffset, int featureLevel) {
     if (topics.isEmpty()) {
       return this;
     }
     List<Deletion> allDeletions = new ArrayList<>(deletions);
-    topics.forEach(topic -> allDeletions.add(new Deletion(topic.getName(), endOffset)));
+    boolean storesIds = featureLevel >= FeatureLevels.DELETED_TOPIC_IDS;
+    topics.forEach(
+        topic ->
+            allDeletions.add(
+                new Deletion(topic.getName(), endOffset, storesIds ? topic.getId() : null)));
     int omittedCount = Math.max(0, allDeletions.size() - MAX_DELETION_COUNT);
     return new TopicDeletions(
         List.copyOf(allDeletions.subList(omittedCount, allDeletions.size())),

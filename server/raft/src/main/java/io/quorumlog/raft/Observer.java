@@ -16,6 +16,12 @@ public interface Observer {
    */
   void handleCommitHint(int voterId, long commitOffset);
 
+  /**
+   * Returns the end offset of the local metadata log at start-up, or 0 if that log had not caught
+   * up since it was empty or damaged.
+   */
+  long getRecoveredEndOffset();
+
   /** Returns the voters in this log, or the configured ones while it is empty. */
   List<Integer> getVoterIds();
 

@@ -68,8 +68,16 @@ public final class ReplicationSettings {
           30_000,
           1,
           "The pause between two sweeps that apply cleanup policies.");
+  public static final Setting<Duration> UNASSIGNED_SAVE_DELAY =
+      Setting.ofMillis(
+          "replica.unassigned.save.delay.ms",
+          86_400_000,
+          0,
+          "How long a running broker keeps an unassigned log that may be a last copy, before it moves the records to diverged/.");
+
   public static final List<Setting<?>> ALL =
       List.of(
+          UNASSIGNED_SAVE_DELAY,
           STALL_TIMEOUT,
           MAX_LAG_TIME,
           MAX_TICK_INTERVAL,

@@ -79,6 +79,11 @@ final class ScriptedSession implements ControllerSession {
   public void reportPeerLoss() {}
 
   @Override
+  public long getRecoveredMetadataOffset() {
+    return 1;
+  }
+
+  @Override
   public boolean isQuorumReachable() {
     return quorumReachable;
   }

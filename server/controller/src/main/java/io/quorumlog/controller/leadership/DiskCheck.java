@@ -25,6 +25,13 @@ sealed interface DiskCheck {
     return checkDisk(ReplacedDisk.fromRegistration(previous), request);
   }
 
+  /** Returns whether the disk has a history that lacks the process of {@code previous}. */
+  static boolean isOtherCopy(BrokerRegistration previous, Register request) {
+    return !request.predecessors().isEmpty()
+        && request.predecessors().stream()
+            .noneMatch(ended -> ended.incarnationId().equals(previous.incarnationId()));
+  }
+
   /** Returns whether {@code request} comes from {@code disk}, and shows no rollback of it. */
   static boolean isDiskBack(ReplacedDisk disk, Register request) {
     // An older copy lacks this entry, and its WAL position may have grown since.

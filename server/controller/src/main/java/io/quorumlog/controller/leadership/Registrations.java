@@ -54,7 +54,9 @@ public final class Registrations {
             State.FENCED,
             request.walPosition(),
             diskCheck instanceof DiskCheck.RolledBack
-                || (previous != null && BrokerTransitions.staysRolledBack(image, previous)));
+                || (previous != null
+                    && (DiskCheck.isOtherCopy(previous, request)
+                        || BrokerTransitions.staysRolledBack(image, previous))));
 
     LOG.info(
         "Registering broker {} at {} with brokerEpoch={}, isDiskVerified={}",

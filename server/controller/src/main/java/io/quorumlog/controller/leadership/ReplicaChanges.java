@@ -61,9 +61,12 @@ public final class ReplicaChanges {
       return false;
     }
     int targetMask = state.computeMask(reassignment.targetReplicas());
+    if (Integer.bitCount(targetMask) == 1) {
+      // Only the target, as the leader, releases the other replicas, after verifying its tail.
+      return state.isMovingToSoleIsrMember() && state.elrMask() == 0;
+    }
     int cancelledIsrMask = state.isrMask() & state.getAddedMask() & ~targetMask;
     if ((state.elrMask() | cancelledIsrMask) != 0
-        && (Integer.bitCount(targetMask) > 1 || state.isMovingToSoleIsrMember())
         && Integer.bitCount((state.isrMask() | state.elrMask()) & targetMask) == 1) {
       // The leader releases those replicas once it has verified that followers can copy its tail.
       return false;

@@ -44,6 +44,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   private final DivergenceDetector divergence;
   private final MetadataFetcher fetcher;
   private final Witness witness;
+  private final long recoveredEndOffset;
 
   /** The addresses to store once this process has registered, or null if the file has them. */
   private final @Nullable WitnessAddresses unstoredAddresses;
@@ -68,6 +69,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
     ActiveClock clock = new ActiveClock(loop, FetchProtocol.TICK_NANOS);
     log = MetadataLog.openLog(runtime, loop, clock, _ -> true);
     log.waitForDiskSpace();
+    recoveredEndOffset = log.getState().isWitness() ? log.getEntries().getEndOffset() : 0;
     UUID pinnedId = ClusterIdPin.recoverClusterId(runtime.getDisk(), log.getState().clusterId());
     directory =
         new ControllerDirectory(
@@ -128,6 +130,11 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   @Override
   public List<Integer> getVoterIds() {
     return directory.getVoters().getIds();
+  }
+
+  @Override
+  public long getRecoveredEndOffset() {
+    return recoveredEndOffset;
   }
 
   @Override

@@ -83,13 +83,15 @@ final class CatchUpThrottle {
   }
 
   /**
-   * Accounts for a chunk that is being sent. Kafka's throttles are hard limits, whereas the default
-   * one covers only {@code backlogBytes}: the part that does not make up for the partition's
-   * growth.
+   * Accounts for a chunk that is being sent. Kafka's throttles are hard limits for a replica that
+   * only moves. Otherwise only {@code backlogBytes} count: the part that does not make up for the
+   * partition's growth.
    */
   void chargeChunk(CatchUpSession session, int sizeBytes, double backlogBytes) {
+    boolean restoresRedundancy = restoresRedundancy(session.getPartitionState());
     for (Budget budget : listBudgets(session)) {
-      budget.availableBytes -= budget.equals(reassignmentBudget) ? backlogBytes : sizeBytes;
+      budget.availableBytes -=
+          restoresRedundancy || budget.equals(reassignmentBudget) ? backlogBytes : sizeBytes;
     }
   }
 
@@ -98,11 +100,19 @@ final class CatchUpThrottle {
     areSharesCurrent = false;
   }
 
+  /** Returns whether an original replica, which may be the follower, is out of sync. */
+  private static boolean restoresRedundancy(PartitionState state) {
+    return Integer.bitCount(state.isrMask() & ~state.getAddedMask())
+        < state.getOriginalReplicaCount();
+  }
+
   private List<Budget> listBudgets(CatchUpSession session) {
     PartitionState state = session.getPartitionState();
     TopicImage topic =
         environment.metadata().getImage().getTopic(session.getPartitionId().topicId());
-    if (topic == null || session.isInMaximalIsr()) {
+    if (topic == null
+        || session.isInMaximalIsr()
+        || Integer.bitCount(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state)) {
       return List.of();
     }
     int partitionIndex = session.getPartitionId().partitionIndex();

@@ -154,6 +154,10 @@ public final class IsrState {
       // failed writes.
       targetMask |= state.isrMask() & retainableMask;
     }
+    int soleTargetBit = findSoleTargetBit() & state.isrMask() & ~leavingMask & ~laggingMask;
+    if (soleTargetBit != 0 && !leader.isDamaged()) {
+      targetMask = soleTargetBit;
+    }
     boolean retainsLeavingFollower = (targetMask & leavingMask) != 0;
     boolean needsElection =
         leader.isIncomplete()
@@ -243,6 +247,13 @@ public final class IsrState {
         || (intactElrMask != 0
             && leader.hasUnreadableTail()
             && ((intactElrMask & provenMask) != 0 || (missingMask & awaitedMask) == 0));
+  }
+
+  /** Returns the bit of the only replica that a reassignment in progress keeps, or 0. */
+  private int findSoleTargetBit() {
+    return state.reassignment() != null && state.getTargetReplicas().length == 1
+        ? state.computeMask(state.getTargetReplicas())
+        : 0;
   }
 
   private RecoveryState getRecoveryState() {

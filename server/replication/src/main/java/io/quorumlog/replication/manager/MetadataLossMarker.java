@@ -55,13 +55,6 @@ public record MetadataLossMarker(int lastLeaderEpoch) {
         .orElse(-1);
   }
 
-  /** Returns whether {@code log} has records, and has seen no new leader epoch since that start. */
-  boolean coversLog(PartitionLog log) {
-    return lastLeaderEpoch >= 0
-        && log.getStartOffset() < log.getEndOffset()
-        && getLatestEpoch(log) <= lastLeaderEpoch;
-  }
-
   private static int getLatestEpoch(PartitionLog log) {
     return Math.max(log.getLastEpoch(), log.getCaughtUpEpoch());
   }

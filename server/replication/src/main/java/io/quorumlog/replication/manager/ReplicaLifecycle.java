@@ -31,6 +31,7 @@ final class ReplicaLifecycle {
   private final Peers peers;
   private final Map<PartitionId, PartitionReplica> replicas;
   private final @Nullable MetadataLossMarker lossMarker;
+  private final UnassignedLogs unassignedLogs;
   private long brokerEpoch = ControllerSession.UNREGISTERED;
 
   /**
@@ -43,11 +44,15 @@ final class ReplicaLifecycle {
   private boolean sliceScheduled;
 
   /** This instance is the only writer of {@code replicas}. */
-  ReplicaLifecycle(PartitionServices services, Map<PartitionId, PartitionReplica> replicas) {
+  ReplicaLifecycle(
+      PartitionServices services,
+      Map<PartitionId, PartitionReplica> replicas,
+      long saveDelayNanos) {
     this.environment = services.environment();
     this.services = services;
     this.peers = services.peers();
     this.replicas = replicas;
+    this.unassignedLogs = new UnassignedLogs(services, saveDelayNanos, this::handleSavedLog);
     this.lossMarker = MetadataLossMarker.readFrom(environment.runtime().getDisk());
   }
 
@@ -57,6 +62,10 @@ final class ReplicaLifecycle {
 
   void applyDelta(MetadataDelta delta) {
     ClusterImage image = delta.image();
+    if (brokerEpoch == ControllerSession.UNREGISTERED
+        || environment.session().getBrokerEpoch() != brokerEpoch) {
+      unassignedLogs.recordRemovals(delta);
+    }
     if (environment.session().getBrokerEpoch() != brokerEpoch) {
       changeRegistration(image);
     } else if (brokerEpoch != ControllerSession.UNREGISTERED) {
@@ -83,7 +92,7 @@ final class ReplicaLifecycle {
     previousReplicas.forEach(PartitionReplica::close);
     peers.disconnectAll();
     if (brokerEpoch != ControllerSession.UNREGISTERED) {
-      deleteUnassignedLogs(image);
+      unassignedLogs.removeLogs(image);
       List<PartitionId> partitionIds = image.listPartitionsOfBroker(environment.brokerId());
       if (environment.store().hasLostSyncedData()) {
         // Marks the absent logs as incomplete, also those whose replicas open in later slices.
@@ -98,35 +107,14 @@ final class ReplicaLifecycle {
     }
   }
 
-  /**
-   * Deletes the logs that were removed while this broker was down. {@code image} contains this
-   * process's registration, so it is newer than any image for which a log was created, and an
-   * absent topic is a committed deletion. The log of a partition that the controllers have lost
-   * goes too, or it would become the log of one that is added with the same index.
-   */
-  private void deleteUnassignedLogs(ClusterImage image) {
-    int deletedCount = 0;
-    for (PartitionId partitionId : environment.store().listPartitions()) {
-      PartitionState state = image.getPartition(partitionId);
-      if (state != null
-          && !isAssigned(state)
-          && lossMarker != null
-          && lossMarker.coversLog(environment.store().openLog(partitionId))) {
-        LOG.warn(
-            "Keeping the log of {}-{}, which is not assigned to this broker: the controllers may have lost the move that brought it here. See docs/emergencies.md",
-            Objects.requireNonNull(image.getTopic(partitionId.topicId())).getName(),
-            partitionId.partitionIndex());
-        environment.runtime().countEvent("replication.unassigned_log_kept");
-      } else if (state == null || !isAssigned(state)) {
-        deleteLog(partitionId);
-        deletedCount++;
-      }
-    }
-    if (deletedCount > 0) {
-      LOG.info(
-          "Deleted {} logs that metadata offset {} no longer assigns to this broker",
-          deletedCount,
-          image.getEndOffset());
+  /** Returns whether the stored log belongs to an earlier partition with {@code partitionId}. */
+  boolean hasOrphanedLog(PartitionId partitionId) {
+    return unassignedLogs.isOrphaned(partitionId);
+  }
+
+  private void handleSavedLog(PartitionId partitionId) {
+    if (brokerEpoch != ControllerSession.UNREGISTERED) {
+      applyPartitions(List.of(partitionId), environment.metadata().getImage());
     }
   }
 
@@ -185,17 +173,19 @@ final class ReplicaLifecycle {
       if (replica != null) {
         replicas.remove(partitionId);
         replica.close();
-        deleteLog(partitionId);
+        unassignedLogs.removeLog(partitionId, image);
       } else if (unopenedPartitions.remove(partitionId)) {
-        deleteLog(partitionId);
+        unassignedLogs.removeLog(partitionId, image);
       }
     } else if (replica != null) {
       replica.applyState(state, topic.getConfig().getEffectiveMinIsr(state));
       peers.resumeParkedOpens(partitionId, state.replicas());
     } else if (topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)) {
+      unassignedLogs.handleAssignment(partitionId);
       // The group coordinator attaches to its replicas in the same metadata change.
       openReplica(partitionId, image);
     } else {
+      unassignedLogs.handleAssignment(partitionId);
       unopenedPartitions.add(partitionId);
     }
   }
@@ -225,6 +215,10 @@ final class ReplicaLifecycle {
   }
 
   private void openReplica(PartitionId partitionId, ClusterImage image) {
+    if (unassignedLogs.isOrphaned(partitionId)) {
+      // handleSavedLog opens the replica, with an empty log.
+      return;
+    }
     TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
     PartitionState state = topic.getPartition(partitionId.partitionIndex());
     PartitionReplica replica = new PartitionReplica(services, partitionId, state);
@@ -243,21 +237,5 @@ final class ReplicaLifecycle {
     return replica != null && replica.getState().leaderId() == environment.brokerId()
         ? replica.getState()
         : null;
-  }
-
-  private void deleteLog(PartitionId partitionId) {
-    if (services
-        .divergedRecords()
-        .mayHoldLostRecords(partitionId, environment.store().openLog(partitionId))) {
-      LOG.warn(
-          "Keeping the log of partition {}, which is no longer assigned to this broker: a leader was elected without it, and may lack some of its records. `quorumlog dump records` prints them",
-          partitionId);
-      environment.runtime().countEvent("replication.unassigned_log_kept");
-      return;
-    }
-    environment.store().deleteLog(partitionId);
-    services.divergedRecords().handleLogDeletion(partitionId);
-    services.scheduler().requestSync();
-    environment.runtime().countEvent("replication.log_deleted");
   }
 }

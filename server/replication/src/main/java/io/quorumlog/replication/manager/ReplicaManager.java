@@ -13,6 +13,7 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.replication.ReplicationConfig;
 import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.ReplicationSettings;
 import io.quorumlog.replication.catchup.CatchUpService;
 import io.quorumlog.replication.isr.IsrProposer;
 import io.quorumlog.replication.isr.LeadershipConfirmations;
@@ -123,7 +124,11 @@ public final class ReplicaManager implements Replicas {
             repairBudgets,
             new TakeoverLog(loop),
             isolation::invalidatePartitions);
-    lifecycle = new ReplicaLifecycle(services, replicas);
+    lifecycle =
+        new ReplicaLifecycle(
+            services,
+            replicas,
+            TimeUnit.NANOSECONDS.convert(settings.get(ReplicationSettings.UNASSIGNED_SAVE_DELAY)));
     metadata.addListener(ListenerStage.REPLICA_ROLES, this::applyDelta);
     new RetentionSweep(environment, settings, peers, replicas, retentionClock).scheduleSweep();
     compactionSweep =
@@ -225,6 +230,10 @@ public final class ReplicaManager implements Replicas {
 
   @Override
   public ReplicaPosition describeReplica(PartitionId partitionId) {
+    if (lifecycle.hasOrphanedLog(partitionId)) {
+      return new ReplicaPosition(
+          PartitionLog.NO_EPOCH, PartitionLog.NO_EPOCH, 0, 0, 0, false, false, false, false, 0);
+    }
     PartitionLog log = environment.store().openLog(partitionId);
     PartitionReplica replica = replicas.get(partitionId);
     return new ReplicaPosition(

@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the records that a replica would discard after an unclean election. They may have been
+ * Keeps the records that a broker must discard without a committed deletion. They may have been
  * acknowledged, and this replica may hold their last copy. Copies one log at a time to a {@link
  * DivergedFile}. Only an operator deletes one, unless it is the backup of a log that has caught up.
  */
@@ -107,16 +107,26 @@ public final class DivergedRecords {
    */
   boolean saveRecords(PartitionId partitionId, PartitionLog log, long matchOffset) {
     long offset = matchOffset > 0 ? matchOffset : findElectedPrefixEnd(partitionId, log);
-    DivergedFile file = describeFile(partitionId, log, offset);
+    return saveFile(describeFile(partitionId, log, offset), log, /* mayStartCopy= */ true);
+  }
+
+  /** Like {@link #saveRecords}, for the whole of a {@code log} that is about to be deleted. */
+  public boolean saveLog(PartitionId partitionId, PartitionLog log, boolean mayStartCopy) {
+    return saveFile(describeFile(partitionId, log, log.getStartOffset()), log, mayStartCopy);
+  }
+
+  private boolean saveFile(DivergedFile file, PartitionLog log, boolean mayStartCopy) {
     if (isBackup(file)) {
       // The leader may lack all these records now, so the file must stay.
-      backups.remove(partitionId);
+      backups.remove(file.partitionId());
       savedFiles.remove(file);
     }
     if (file.startOffset() >= file.endOffset() || savedFiles.remove(file)) {
       return true;
     }
-    enqueueCopy(file, log);
+    if (mayStartCopy) {
+      enqueueCopy(file, log);
+    }
     return false;
   }
 
@@ -139,7 +149,7 @@ public final class DivergedRecords {
   }
 
   /** Returns an upper bound of the space that the pending copies need. */
-  long computePendingBytes() {
+  public long computePendingBytes() {
     return pendingCopies.values().stream().mapToLong(PartitionLog::getSizeBytes).sum();
   }
 
@@ -311,7 +321,7 @@ public final class DivergedRecords {
   private void reportCopy(DivergedFile file, String directoryPath) {
     runtime.countEvent("replication.diverged_records_saved");
     LOG.warn(
-        "The leader of {} was elected without this replica, and lacks its records at offsets {} to {}, which may have been acknowledged. They are kept in {}/{}, and `quorumlog dump diverged` prints them",
+        "Saved the records of {} at offsets {} to {}, which may have been acknowledged: the leader was elected without this replica, or the partition is not assigned to this broker. They are kept in {}/{}, and `quorumlog dump diverged` prints them",
         describePartition(file.partitionId()),
         file.startOffset(),
         file.endOffset() - 1,
@@ -323,7 +333,7 @@ public final class DivergedRecords {
     DivergedFile file = pendingCopies.pollFirstEntry().getKey();
     if (failedFiles.add(file)) {
       LOG.error(
-          "The replica of {} stays out of the ISR until it has saved its records at offsets {} to {}, which the leader lacks: {}",
+          "The log of {} stays unchanged and out of the ISR until its records at offsets {} to {} are saved: {}",
           describePartition(file.partitionId()),
           file.startOffset(),
           file.endOffset() - 1,

@@ -189,6 +189,29 @@ class BrokerDiskFaultTest {
         .matches(broker -> !broker.rolledBack(), "later truncations are not saved");
   }
 
+  /** The copy's WAL stays shorter than that of the intact disk, so no position reveals the swap. */
+  @Test
+  void savesRecordsOfDiskThatReplacesOlderCopyOfItself() {
+    scenario.runForMillis(2500);
+    recentImages = takeImages();
+    values.add("large".repeat(20_000));
+    scenario.produceValues(values.getLast());
+    losePowerOnAllNodes();
+    SimulatedDisk.Snapshot intactDisk = scenario.getDisk(3).takeSnapshot();
+    List.of(1, 2, 3).forEach(brokerId -> injectFault(brokerId, DiskFault.RECENT_ROLLBACK));
+    scenario.startStoppedNodes();
+    scenario.runForMillis(10_000);
+    scenario.waitForIsr(1, 2, 3);
+
+    scenario.crashAndFence(3);
+    scenario.getDisk(3).restoreSnapshot(intactDisk);
+    scenario.startBrokers(3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(new RecoveryScenario(scenario).readDivergedValues(3))
+        .containsExactly(values.getLast());
+  }
+
   private void assertSavesRecordsOfDiskThatIsPutBack(Runnable beforeLastStart) {
     var recovery = new RecoveryScenario(scenario);
     recovery.crashAndForget(2);

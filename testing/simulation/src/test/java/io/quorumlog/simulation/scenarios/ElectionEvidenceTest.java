@@ -207,6 +207,39 @@ class ElectionEvidenceTest {
     assertMoveToLeaderCommitsNoUnreadableTail(2);
   }
 
+  /** Broker 2 has not received the record, but is in the ISR when the move starts. */
+  @Test
+  void doesNotCommitUnreadableTailAfterMoveThatRemovesIsrFollower() {
+    restartScenario(
+        RecoveryScenario.createBuilder()
+            .setting("log.scrub.interval.ms", 3_600_000)
+            .setting("replica.stall.timeout.ms", 25_000)
+            .setting("replica.lag.time.max.ms", 60_000));
+    TopicPartition other = scenario.cluster.createPartition("other", List.of(1));
+    scenario.produceValues(VALUES);
+    scenario.cutLink(1, 2);
+    scenario.cutLink(1, 3);
+    scenario.startProduce(1, "uncommitted");
+    for (String value : Scenario.createValues("other", 10)) {
+      produceToPartition(1, other, value);
+      scenario.runForMillis(1000);
+    }
+    recovery.corruptValue(1, "tail-", "uncommitted");
+    assertThat(scenario.getState().isInSync(2)).isTrue();
+
+    new AdminRequests(scenario.client, 4)
+        .reassignPartition(scenario.partition, List.of(1), _ -> {});
+    scenario.runForMillis(3000);
+    assertThat(scenario.getLog(1).getHighWatermark()).isEqualTo(VALUES.size());
+
+    scenario.network.heal();
+    scenario.runForMillis(60_000);
+    scenario.cluster.waitUntil(
+        "the move has completed", () -> scenario.getState().replicas().length == 1);
+    scenario.runForMillis(1000);
+    assertThat(recovery.fetchValues(0)).startsWith(VALUES.toArray(String[]::new));
+  }
+
   /** Broker 2 is down, so the cancellation removes the only follower in the ISR. */
   @Test
   void doesNotCommitUnreadableTailAfterCancellation() {

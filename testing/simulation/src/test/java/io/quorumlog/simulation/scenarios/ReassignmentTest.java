@@ -279,6 +279,43 @@ class ReassignmentTest {
   }
 
   @Test
+  void throttledFollowerRejoinsAlthoughProducersAreFaster() {
+    throttleFollowers(scenario.getLog(1).getSizeBytes() / 5);
+    scenario.crashAndFence(3);
+    produceValues(40);
+
+    scenario.startBrokers(3);
+    for (int round = 0; round < 100 && !scenario.getState().isInSync(3); round++) {
+      produceValues(3);
+      scenario.runForMillis(100);
+    }
+
+    assertThat(scenario.getState().isInSync(3)).isTrue();
+    assertThat(values).as("the backlog is still throttled").hasSizeGreaterThan(140);
+  }
+
+  @Test
+  void appliesNoThrottleBelowMinIsr() {
+    throttleFollowers(100);
+    scenario.crashAndFence(3);
+    produceValues(40);
+    scenario.crashAndFence(2);
+
+    scenario.startBrokers(3);
+    scenario.runForMillis(3000);
+
+    assertThat(scenario.getState().isInSync(3)).isTrue();
+  }
+
+  private void throttleFollowers(long bytesPerSecond) {
+    changeConfig(TOPIC, "follower.replication.throttled.replicas", "*");
+    changeConfig(
+        AdminRequests.ALL_BROKERS,
+        "follower.replication.throttled.rate",
+        Long.toString(bytesPerSecond));
+  }
+
+  @Test
   void keepsCommittedOffsetsWhenTheOffsetsTopicMoves() {
     var offsets =
         new TopicPartition(
