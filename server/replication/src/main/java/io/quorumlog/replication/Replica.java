@@ -2,13 +2,17 @@ package io.quorumlog.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.storage.ReadableLog;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
 
 /** One partition's replica. The object stays the same until the partition leaves this broker. */
 public interface Replica {
+  int NO_BROKER = -1;
+
   PartitionId getPartitionId();
 
   /**
@@ -31,6 +35,24 @@ public interface Replica {
    * periodNanos}.
    */
   default boolean wasDeposedWithin(long periodNanos) {
+    return false;
+  }
+
+  /**
+   * Returns the id of an ISR member that matches {@code filter}, follows this leader without delay
+   * and has all committed records, and sends it the high watermark. Returns {@link #NO_BROKER} if
+   * there is none.
+   */
+  default int selectReadableFollower(Predicate<BrokerRegistration> filter) {
+    return NO_BROKER;
+  }
+
+  /**
+   * Returns whether this replica may serve consumers as a follower: its log is a prefix of the
+   * current leader's, and it is in sync as far as it can know. After a true result the leader sends
+   * high watermarks without delay, and the listeners are told when the result changes.
+   */
+  default boolean admitFollowerRead() {
     return false;
   }
 
@@ -142,7 +164,7 @@ public interface Replica {
 
     /**
      * Called when {@link #isLeader}, the leader epoch or {@link #isHighWatermarkCurrent} changes,
-     * or the log is reset or removed.
+     * {@link #admitFollowerRead} stops being true, or the log is reset or removed.
      */
     void handleRoleChange(Replica replica);
   }

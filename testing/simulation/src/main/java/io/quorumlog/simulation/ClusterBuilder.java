@@ -83,7 +83,9 @@ public final class ClusterBuilder {
 
   /** {@code nodeNumber} counts the brokers, or the controllers, from 1. */
   private String getRack(int nodeNumber) {
-    return rackCount == 0 ? "" : "rack-" + Topology.getRackIndex(nodeNumber - 1, rackCount);
+    return rackCount == 0
+        ? ""
+        : Topology.getRackName(Topology.getRackIndex(nodeNumber - 1, rackCount));
   }
 
   /** Sets a configuration key on every node. */

@@ -25,6 +25,10 @@ public record Topology(List<List<ClusterNode>> racks, List<List<ClusterNode>> ho
     return new Topology(rackCount == 0 ? List.of() : racks, hosts);
   }
 
+  public static String getRackName(int rackIndex) {
+    return "rack-" + rackIndex;
+  }
+
   /** Returns the rack of the node at {@code nodeIndex} among the brokers or the controllers. */
   static int getRackIndex(int nodeIndex, int rackCount) {
     return nodeIndex % Math.max(1, rackCount);

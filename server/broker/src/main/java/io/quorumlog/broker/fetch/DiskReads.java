@@ -27,10 +27,10 @@ final class DiskReads {
   private static final int MAX_READ_BYTES = 960 * 1024;
 
   /** A partition whose next batch is not in memory. */
-  record Target(SessionPartition partition, Replica leader) {}
+  record Target(SessionPartition partition, Replica replica) {}
 
   /** A finished read. {@code records} is null if the range was deleted or found damaged. */
-  record Result(Replica leader, @Nullable LogSlice records) {}
+  record Result(Replica replica, @Nullable LogSlice records) {}
 
   private final DiskReadBudget budget;
   private final List<Target> targets;
@@ -101,7 +101,7 @@ final class DiskReads {
       }
       int maxBytes =
           target
-              .leader()
+              .replica()
               .getLog()
               .computeReadLimitBytes(
                   target.partition().fetchOffset,
@@ -120,15 +120,15 @@ final class DiskReads {
 
   /** The replica may have changed while the request waited for memory. */
   private static boolean isReadable(Target target) {
-    ReadableLog log = target.leader().getLog();
+    ReadableLog log = target.replica().getLog();
     long fetchOffset = target.partition().fetchOffset;
-    return (target.leader().isLeader() || target.leader().isUnconfirmedLeader())
+    return (!FetchPass.isFollower(target.replica()) || target.replica().admitFollowerRead())
         && fetchOffset >= log.getStartOffset()
         && fetchOffset < log.getHighWatermark();
   }
 
   private void startRead(Target target, long fromOffset, int maxBytes) {
-    ReadableLog log = target.leader().getLog();
+    ReadableLog log = target.replica().getLog();
     runningReadCount++;
     claimedBytes += maxBytes;
     log.readFromDisk(
@@ -144,7 +144,7 @@ final class DiskReads {
             return;
           }
           claimedBytes += records == null ? 0 : records.getSizeBytes();
-          results.put(target.partition().key, new Result(target.leader(), records));
+          results.put(target.partition().key, new Result(target.replica(), records));
           continueReading();
         });
   }

@@ -39,6 +39,7 @@ public final class FetchHandler {
     shared =
         new PendingFetch.Shared(
             new ServedPartitions(),
+            new RackRouting(services),
             loop,
             new SliceScheduler(loop),
             new LeaderLookup(services),

@@ -2,8 +2,10 @@ package io.quorumlog.broker.fetch;
 
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
+import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.storage.LogSlice;
@@ -31,7 +33,13 @@ final class FetchPass {
   private final PendingFetch fetch;
   private final FetchSession session;
   private final LeaderLookup leaders;
+  private final RackRouting routing;
+  private final RequestContext context;
   private final Access access;
+
+  /** Whether the consumer is in this broker's rack, so that a follower may serve it. */
+  private final boolean isLocalRack;
+
   private int maxBytes;
 
   /** The partitions with records that {@link #examineSlice} found, or null if reads are allowed. */
@@ -50,11 +58,18 @@ final class FetchPass {
   private boolean urgent;
 
   FetchPass(
-      PendingFetch fetch, FetchSession session, LeaderLookup leaders, Access access, int maxBytes) {
-    this.access = access;
+      PendingFetch fetch,
+      FetchSession session,
+      PendingFetch.Shared shared,
+      RequestContext context,
+      int maxBytes) {
+    this.context = context;
+    this.access = context.getAccess();
+    this.routing = shared.routing();
+    this.isLocalRack = routing.isLocalRack(session.clientRack);
     this.fetch = fetch;
     this.session = session;
-    this.leaders = leaders;
+    this.leaders = shared.leaders();
     this.maxBytes = maxBytes;
   }
 
@@ -196,13 +211,19 @@ final class FetchPass {
       addError(partition, Errors.TOPIC_AUTHORIZATION_FAILED, null);
       return true;
     }
-    Replica leader = partition.findLeader(leaders);
-    if (leader == null) {
-      addMissingLeaderError(partition);
+    Replica replica = partition.findReplica(leaders, isLocalRack);
+    if (replica == null) {
+      addMissingLeaderResult(partition);
       return true;
     }
-    ReadableLog log = leader.getLog();
-    if (!checkPosition(partition, leader)) {
+    ReadableLog log = replica.getLog();
+    if (!checkPosition(partition, replica)) {
+      return true;
+    }
+    int followerId = routing.selectFollower(context, session.clientRack, partition, replica);
+    if (followerId != Replica.NO_BROKER) {
+      urgent = true;
+      results.add(PartitionResult.ofRedirectToFollower(partition, log, followerId));
       return true;
     }
     boolean hasRecords = partition.fetchOffset < log.getHighWatermark();
@@ -210,7 +231,7 @@ final class FetchPass {
       postponedPartitions.add(partition);
       return true;
     }
-    if (hasRecords && !readRecords(partition, leader)) {
+    if (hasRecords && !readRecords(partition, replica)) {
       return true;
     }
     if (partition.hasUnreportedOffsets(log)) {
@@ -223,7 +244,11 @@ final class FetchPass {
     return hasRecords;
   }
 
-  private void addMissingLeaderError(SessionPartition partition) {
+  /**
+   * Sends the client to another broker. One that may have chosen this broker as a follower is
+   * redirected if possible: not every client gives up that choice after an error.
+   */
+  private void addMissingLeaderResult(SessionPartition partition) {
     TopicImage topic = partition.key.findTopic(leaders.getImage());
     int partitionIndex = partition.key.partitionIndex();
     boolean metadataCurrent =
@@ -234,6 +259,21 @@ final class FetchPass {
             topic, partitionIndex, partition.currentLeaderEpoch, metadataCurrent);
     if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && topic == null && session.usesTopicIds) {
       error = Errors.UNKNOWN_TOPIC_ID;
+    }
+    if (isLocalRack) {
+      PartitionState state = LeaderLookup.findPartition(topic, partitionIndex);
+      if (error == Errors.NOT_LEADER_OR_FOLLOWER
+          && state != null
+          && routing.hasRemoteLeader(state)) {
+        urgent = true;
+        results.add(PartitionResult.ofRedirectToLeader(partition, state.leaderId()));
+        return;
+      }
+      if (error == Errors.UNKNOWN_LEADER_EPOCH) {
+        // Java would retry on this follower until its choice expires.
+        addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
+        return;
+      }
     }
     addError(
         partition,
@@ -246,20 +286,22 @@ final class FetchPass {
   /**
    * Returns whether the client's position is in the log, and adds the answer if it is not. A
    * position between the high watermark and the log end is valid: a new leader's high watermark
-   * lags.
+   * lags, and so does a follower's.
    */
-  private boolean checkPosition(SessionPartition partition, Replica leader) {
-    ReadableLog log = leader.getLog();
-    if (partition.fetchOffset < log.getStartOffset()) {
-      addError(partition, Errors.OFFSET_OUT_OF_RANGE, null);
-      return false;
-    }
-    EpochEnd divergingEpoch = findDivergingEpoch(partition, leader);
-    if (divergingEpoch == null && partition.fetchOffset <= log.getEndOffset()) {
+  private boolean checkPosition(SessionPartition partition, Replica replica) {
+    ReadableLog log = replica.getLog();
+    boolean isDeleted = partition.fetchOffset < log.getStartOffset();
+    EpochEnd divergingEpoch = findDivergingEpoch(partition, replica);
+    if (!isDeleted && divergingEpoch == null && partition.fetchOffset <= log.getEndOffset()) {
       return true;
     }
-    // Both answers make the client reset its position, which may have come from a later leader.
-    if (!fetch.getLookups().checkLeadershipConfirmed(partition.key, leader)) {
+    if (isFollower(replica)) {
+      // Only the leader may make the client reset its position.
+      addMissingLeaderResult(partition);
+    } else if (isDeleted) {
+      addError(partition, Errors.OFFSET_OUT_OF_RANGE, null);
+    } else if (!fetch.getLookups().checkLeadershipConfirmed(partition.key, replica)) {
+      // The position may have come from a later leader.
       addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
     } else if (divergingEpoch == null) {
       addError(partition, Errors.OFFSET_OUT_OF_RANGE, null);
@@ -270,21 +312,26 @@ final class FetchPass {
     return false;
   }
 
-  private static @Nullable EpochEnd findDivergingEpoch(SessionPartition partition, Replica leader) {
+  static boolean isFollower(Replica replica) {
+    return !replica.isLeader() && !replica.isUnconfirmedLeader();
+  }
+
+  private static @Nullable EpochEnd findDivergingEpoch(
+      SessionPartition partition, Replica replica) {
     if (partition.lastFetchedEpoch < 0) {
       return null;
     }
     EpochEnd end =
         LeaderLookup.findEpochEnd(
-            leader, Math.min(partition.lastFetchedEpoch, leader.getLeaderEpoch()));
+            replica, Math.min(partition.lastFetchedEpoch, replica.getLeaderEpoch()));
     return end.leaderEpoch() < partition.lastFetchedEpoch || end.endOffset() < partition.fetchOffset
         ? end
         : null;
   }
 
   /** Returns true if the response got nothing for the partition. */
-  private boolean readRecords(SessionPartition partition, Replica leader) {
-    ReadableLog log = leader.getLog();
+  private boolean readRecords(SessionPartition partition, Replica replica) {
+    ReadableLog log = replica.getLog();
     int limitBytes = Math.min(partition.maxBytes, maxBytes - recordBytes);
     if (recordBytes > 0 && limitBytes <= 0) {
       hasOmittedPartitions = true;
@@ -301,14 +348,18 @@ final class FetchPass {
     if (records == null) {
       urgent = true;
       DiskReads.Result diskRead = fetch.getLookups().getDiskRead(partition);
-      if (diskRead == null || !diskRead.leader().equals(leader)) {
+      if (diskRead == null || !diskRead.replica().equals(replica)) {
         if (diskTargets == null) {
           diskTargets = new ArrayList<>();
         }
-        diskTargets.add(new DiskReads.Target(partition, leader));
+        diskTargets.add(new DiskReads.Target(partition, replica));
         return true;
       }
       records = diskRead.records();
+      if (records == null && isFollower(replica)) {
+        addMissingLeaderResult(partition);
+        return false;
+      }
       if (records == null) {
         // The log is damaged, so the leadership is about to move.
         addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);

@@ -87,7 +87,7 @@ final class FetchResponseEncoder {
     }
     writer.writeLength(0); // aborted transactions
     if (version >= FIRST_READ_REPLICA_VERSION) {
-      output.writeInt(-1); // preferred read replica
+      output.writeInt(result.readReplicaId());
     }
     writer.writeLength(result.getRecordBytes());
     if (result.records() != null) {

@@ -36,6 +36,9 @@ final class FetchSession {
    */
   final ArrayDeque<SessionPartition> readyPartitions = new ArrayDeque<>();
 
+  /** The {@code client.rack} in the last request, or an empty string. */
+  String clientRack = "";
+
   /** The epoch that the next incremental request must carry. */
   int nextEpoch = 1;
 
@@ -65,7 +68,7 @@ final class FetchSession {
 
   long estimateHeapBytes() {
     return BASE_HEAP_BYTES
-        + (long) Character.BYTES * principal.length()
+        + (long) Character.BYTES * (principal.length() + clientRack.length())
         + partitionHeapBytes
         + (long) SLOT_HEAP_BYTES * peakPartitionCount;
   }
@@ -78,6 +81,7 @@ final class FetchSession {
   /** Adds, updates and removes the partitions that {@code request} lists. */
   void applyRequest(FetchRequestData request) {
     idleSweepCount = 0;
+    clientRack = request.rackId();
     for (FetchTopic topic : request.topics()) {
       for (FetchPartition position : topic.partitions()) {
         PartitionKey key = new PartitionKey(topic.topic(), topic.topicId(), position.partition());

@@ -3,6 +3,7 @@ package io.quorumlog.broker.fetch;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
@@ -10,7 +11,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's part of a Fetch response. At most one of the last three components is present.
+ * One partition's part of a Fetch response. At most one of the last four components is present.
+ *
+ * @param readReplicaId the broker that the consumer is redirected to, or {@link Replica#NO_BROKER}
  */
 record PartitionResult(
     SessionPartition partition,
@@ -19,29 +22,48 @@ record PartitionResult(
     long startOffset,
     @Nullable LogSlice records,
     @Nullable EpochEnd divergingEpoch,
-    @Nullable LeaderHint leaderHint) {
+    @Nullable LeaderHint leaderHint,
+    int readReplicaId) {
 
   static PartitionResult ofRecords(
       SessionPartition partition, ReadableLog log, @Nullable LogSlice records) {
-    return new PartitionResult(
-        partition, Errors.NONE, log.getHighWatermark(), log.getStartOffset(), records, null, null);
+    return ofLog(partition, log, records, null, Replica.NO_BROKER);
   }
 
   static PartitionResult ofDivergence(
       SessionPartition partition, ReadableLog log, EpochEnd divergingEpoch) {
+    return ofLog(partition, log, null, divergingEpoch, Replica.NO_BROKER);
+  }
+
+  static PartitionResult ofRedirectToFollower(
+      SessionPartition partition, ReadableLog log, int followerId) {
+    return ofLog(partition, log, null, null, followerId);
+  }
+
+  static PartitionResult ofRedirectToLeader(SessionPartition partition, int leaderId) {
+    return new PartitionResult(partition, Errors.NONE, -1, -1, null, null, null, leaderId);
+  }
+
+  static PartitionResult ofError(
+      SessionPartition partition, Errors error, @Nullable LeaderHint leaderHint) {
+    return new PartitionResult(partition, error, -1, -1, null, null, leaderHint, Replica.NO_BROKER);
+  }
+
+  private static PartitionResult ofLog(
+      SessionPartition partition,
+      ReadableLog log,
+      @Nullable LogSlice records,
+      @Nullable EpochEnd divergingEpoch,
+      int readReplicaId) {
     return new PartitionResult(
         partition,
         Errors.NONE,
         log.getHighWatermark(),
         log.getStartOffset(),
-        null,
+        records,
         divergingEpoch,
-        null);
-  }
-
-  static PartitionResult ofError(
-      SessionPartition partition, Errors error, @Nullable LeaderHint leaderHint) {
-    return new PartitionResult(partition, error, -1, -1, null, null, leaderHint);
+        null,
+        readReplicaId);
   }
 
   int getRecordBytes() {

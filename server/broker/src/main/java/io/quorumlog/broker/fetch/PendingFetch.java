@@ -15,6 +15,7 @@ final class PendingFetch extends Deadlines.Entry {
   /** The objects that all fetches of a broker share. */
   record Shared(
       ServedPartitions servedPartitions,
+      RackRouting routing,
       EventLoop loop,
       SliceScheduler slices,
       LeaderLookup leaders,
@@ -234,7 +235,7 @@ final class PendingFetch extends Deadlines.Entry {
   }
 
   private FetchPass createPass() {
-    return new FetchPass(this, session, shared.leaders(), context.getAccess(), getAllowedBytes());
+    return new FetchPass(this, session, shared, context, getAllowedBytes());
   }
 
   private int getAllowedBytes() {
@@ -249,6 +250,7 @@ final class PendingFetch extends Deadlines.Entry {
     if (isReordered) {
       shared.servedPartitions().recordResponse(context, pass.results);
     }
+    shared.routing().recordResponse(context, session.clientRack, pass.results);
     pass.results.forEach(result -> result.recordTraffic(context, shared.loadMeter()));
     int throttleMillis =
         context.getSession().chargeFetchedBytes(context.getClientId(), pass.getRecordBytes());

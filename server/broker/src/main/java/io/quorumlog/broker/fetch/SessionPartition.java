@@ -41,7 +41,7 @@ final class SessionPartition implements Replica.Listener {
   /** The rights under which the topic was last found readable. */
   private Access checkedAccess = Access.UNRESTRICTED;
 
-  private @Nullable Replica leader;
+  private @Nullable Replica replica;
   private Replica.@Nullable Subscription subscription;
 
   SessionPartition(FetchSession session, PartitionKey key, int requestIndex) {
@@ -77,29 +77,36 @@ final class SessionPartition implements Replica.Listener {
    * Returns the replica if it can serve the epoch and offset that the client expects. It is looked
    * up only after a change.
    */
-  @Nullable Replica findLeader(LeaderLookup leaders) {
-    if (leader == null || !LeaderLookup.isLeaderInEpoch(leader, currentLeaderEpoch)) {
-      unsubscribe();
-      TopicImage topic = key.findTopic(leaders.getImage());
-      leader = leaders.findLeader(topic, key.partitionIndex(), currentLeaderEpoch);
-      if (leader == null) {
-        leader =
-            leaders.findUnconfirmedLeaderWithRecords(
-                topic, key.partitionIndex(), currentLeaderEpoch, fetchOffset);
-      }
+  @Nullable Replica findReplica(LeaderLookup leaders, boolean allowsFollower) {
+    if (replica != null
+        && (LeaderLookup.isLeaderInEpoch(replica, currentLeaderEpoch)
+            || (allowsFollower
+                && LeaderLookup.isReadableFollowerInEpoch(replica, currentLeaderEpoch)))) {
+      return replica;
     }
-    return leader;
+    unsubscribe();
+    TopicImage topic = key.findTopic(leaders.getImage());
+    replica = leaders.findLeader(topic, key.partitionIndex(), currentLeaderEpoch);
+    if (replica == null) {
+      replica =
+          leaders.findUnconfirmedLeaderWithRecords(
+              topic, key.partitionIndex(), currentLeaderEpoch, fetchOffset);
+    }
+    if (replica == null && allowsFollower) {
+      replica = leaders.findReadableFollower(topic, key.partitionIndex(), currentLeaderEpoch);
+    }
+    return replica;
   }
 
-  /** Requires that {@link #findLeader} has returned a replica. */
+  /** Requires that {@link #findReplica} has returned a replica. */
   PartitionId getPartitionId() {
-    return Objects.requireNonNull(leader).getPartitionId();
+    return Objects.requireNonNull(replica).getPartitionId();
   }
 
-  /** Starts listening to the replica that {@link #findLeader} last returned. */
+  /** Starts listening to the replica that {@link #findReplica} last returned. */
   void subscribe() {
-    if (subscription == null && leader != null) {
-      subscription = leader.addListener(this);
+    if (subscription == null && replica != null) {
+      subscription = replica.addListener(this);
     }
   }
 
@@ -121,7 +128,7 @@ final class SessionPartition implements Replica.Listener {
   }
 
   @Override
-  public void handleHighWatermarkAdvance(Replica replica) {
+  public void handleHighWatermarkAdvance(Replica changedReplica) {
     session.markReady(this);
     if (session.pendingFetch != null) {
       session.pendingFetch.wakeUpWithTick();
@@ -129,7 +136,7 @@ final class SessionPartition implements Replica.Listener {
   }
 
   @Override
-  public void handleRoleChange(Replica replica) {
+  public void handleRoleChange(Replica changedReplica) {
     session.markReady(this);
     if (session.pendingFetch != null) {
       session.pendingFetch.wakeUp();

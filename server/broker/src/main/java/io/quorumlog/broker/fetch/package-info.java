@@ -1,5 +1,6 @@
 /**
- * Fetch: sessions (KIP-227), waiting requests, and reads from memory and disk.
+ * Fetch: sessions (KIP-227), redirects to followers (KIP-392), waiting requests, and reads from
+ * memory and disk.
  *
  * <p>A session keeps a queue of the partitions that may have something to report. A partition joins
  * it when the request changes it or its replica notifies it, so the cost of a fetch follows traffic

@@ -67,6 +67,20 @@ public final class LeaderLookup {
         : null;
   }
 
+  /** Returns the replica if it may serve a consumer as a follower. */
+  public @Nullable Replica findReadableFollower(
+      @Nullable TopicImage topic, int partitionIndex, int expectedLeaderEpoch) {
+    Replica replica = findReplica(topic, partitionIndex);
+    return replica != null && isReadableFollowerInEpoch(replica, expectedLeaderEpoch)
+        ? replica
+        : null;
+  }
+
+  public static boolean isReadableFollowerInEpoch(Replica replica, int expectedLeaderEpoch) {
+    return (expectedLeaderEpoch < 0 || expectedLeaderEpoch == replica.getLeaderEpoch())
+        && replica.admitFollowerRead();
+  }
+
   /**
    * Returns whether this broker has just lost the partition's leadership. A client that still
    * addresses it is then behind the local image, not ahead of it.
@@ -151,7 +165,7 @@ public final class LeaderLookup {
         : end;
   }
 
-  private static @Nullable PartitionState findPartition(
+  public static @Nullable PartitionState findPartition(
       @Nullable TopicImage topic, int partitionIndex) {
     return topic == null || partitionIndex < 0 || partitionIndex >= topic.getPartitionCount()
         ? null

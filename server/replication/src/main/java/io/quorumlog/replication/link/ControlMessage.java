@@ -102,6 +102,10 @@ public sealed interface ControlMessage {
   record Close(long sessionId, int knownEpoch, long acceptedSequence, boolean faulty)
       implements ControlMessage {}
 
+  /** From a follower: it serves consumers, which wait for each high watermark of the session. */
+  @WireTag(40)
+  record ReaderNotice(long sessionId) implements ControlMessage {}
+
   /** From a leader: withdraws an {@link Open} that may be parked until the partition is known. */
   @WireTag(6)
   record Cancel(PartitionId partitionId) implements ControlMessage {}

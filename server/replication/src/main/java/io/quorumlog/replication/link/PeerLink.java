@@ -295,6 +295,7 @@ public final class PeerLink {
       case ControlMessage.Cancel cancel -> receiveStream.handleCancel(cancel);
       case ControlMessage.Position position -> pushStream.handlePosition(position);
       case ControlMessage.Accept accept -> pushStream.handleAccept(accept);
+      case ControlMessage.ReaderNotice notice -> pushStream.handleReaderNotice(notice);
       case ControlMessage.Close close -> pushStream.handleClose(close);
     }
   }

@@ -224,6 +224,13 @@ public final class PushStream {
     }
   }
 
+  void handleReaderNotice(ControlMessage.ReaderNotice notice) {
+    SendSession session = sessionsById.get(notice.sessionId());
+    if (session != null) {
+      session.handleReaderNotice();
+    }
+  }
+
   void handleClose(ControlMessage.Close close) {
     SendSession session = sessionsById.get(close.sessionId());
     if (session != null) {

@@ -19,5 +19,7 @@ public interface SendSession {
 
   void handleAccept();
 
+  void handleReaderNotice();
+
   void handleClose(ControlMessage.Close close);
 }

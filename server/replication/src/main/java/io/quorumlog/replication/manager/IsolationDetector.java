@@ -38,10 +38,18 @@ final class IsolationDetector {
   }
 
   void handleMonitorRun() {
+    invalidatePartitions();
     if (environment.session().isQuorumReachable()) {
       lastQuorumNanos = environment.clock().getNanos();
+    } else {
+      replicas.forEach(PartitionReplica::reviewFollowerReads);
     }
-    invalidatePartitions();
+  }
+
+  /** Returns whether the partition's leader or ISR may differ from those in the local image. */
+  boolean mayBeOutdated(PartitionId partitionId) {
+    IntSet indexes = findUnconfirmedPartitions().get(partitionId.topicId());
+    return (indexes != null && indexes.contains(partitionId.partitionIndex())) || isIsolated();
   }
 
   void invalidatePartitions() {

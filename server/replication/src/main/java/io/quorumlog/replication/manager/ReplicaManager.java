@@ -123,6 +123,7 @@ public final class ReplicaManager implements Replicas {
             new DiskSequenceChecks(runtime.getMemoryBudget()),
             repairBudgets,
             new TakeoverLog(loop),
+            isolation::mayBeOutdated,
             isolation::invalidatePartitions);
     lifecycle =
         new ReplicaLifecycle(

@@ -193,6 +193,21 @@ final class FollowerProgress implements Follower, PeerReplica {
     return session != null && session.isAccepted();
   }
 
+  /** Returns whether the follower is an ISR member that is expected to stay one. */
+  boolean canServeConsumers() {
+    return hasSyncedCommittedRecords()
+        && (leader.getIsr().getState().isrMask() & replicaBit) != 0
+        && isCandidate()
+        && !peer.isSlow();
+  }
+
+  /** Lets the high watermark reach the follower before a consumer that is redirected to it. */
+  void expectReaders() {
+    if (session != null) {
+      session.handleReaderNotice();
+    }
+  }
+
   /** Returns whether batches that were already sent may bring the follower to {@code endOffset}. */
   boolean mayStillSync(long endOffset) {
     return syncedOffset >= endOffset || (session != null && session.isAwaitingAck(endOffset));

@@ -28,6 +28,9 @@ final class FollowerState implements ReceiveSession {
   /** The end offset at which the caught-up epoch is due, or {@link Long#MAX_VALUE} if it is not. */
   private long caughtUpOffset = Long.MAX_VALUE;
 
+  /** The high watermark in the leader's last entry, or {@link Long#MAX_VALUE} before the first. */
+  private long leaderHighWatermark = Long.MAX_VALUE;
+
   FollowerState(
       PartitionServices services,
       PartitionReplica replica,
@@ -59,6 +62,15 @@ final class FollowerState implements ReceiveSession {
     } else {
       link.sendControl(position);
     }
+  }
+
+  /** Returns whether the log is a prefix of the leader's that reaches its last high watermark. */
+  boolean hasCommittedRecords() {
+    return log.getEndOffset() >= leaderHighWatermark;
+  }
+
+  void announceReaders() {
+    link.sendControl(new ControlMessage.ReaderNotice(sessionId));
   }
 
   @Override
@@ -260,6 +272,10 @@ final class FollowerState implements ReceiveSession {
   }
 
   private void applyOffsets(AppendEntry entry) {
+    leaderHighWatermark = entry.highWatermark;
+    if (!hasCommittedRecords()) {
+      replica.reviewFollowerReads();
+    }
     replica.advanceHighWatermark(Math.min(entry.highWatermark, log.getEndOffset()));
     long startOffset = Math.min(entry.startOffset, log.getHighWatermark());
     if (startOffset > log.getStartOffset()) {

@@ -14,6 +14,7 @@ import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +56,9 @@ public final class PartitionReplica implements Replica {
   /** The last epoch whose leader has asked this replica for a range that it cannot read. */
   private int damagedLeaderEpoch = ReadableLog.NO_EPOCH;
 
+  /** Whether {@link #admitFollowerRead} has succeeded, and its conditions have held since. */
+  private boolean hasFollowerReaders;
+
   private int publishedEpoch;
   private boolean publishedLeader;
   private boolean publishedCurrent;
@@ -90,6 +94,45 @@ public final class PartitionReplica implements Replica {
   public boolean wasDeposedWithin(long periodNanos) {
     return stepDownNanos != PauseAwareClock.NEVER
         && !environment.clock().hasElapsed(stepDownNanos, periodNanos);
+  }
+
+  @Override
+  public int selectReadableFollower(Predicate<BrokerRegistration> filter) {
+    if (leader != null && leader.isServing()) {
+      for (FollowerProgress candidate : leader.getFollowers()) {
+        BrokerRegistration broker = candidate.getPeer().getRegistration();
+        if (broker != null && filter.test(broker) && candidate.canServeConsumers()) {
+          candidate.expectReaders();
+          return broker.brokerId();
+        }
+      }
+    }
+    return NO_BROKER;
+  }
+
+  @Override
+  public boolean admitFollowerRead() {
+    if (!hasFollowerReaders && follower != null && isReadableFollower()) {
+      hasFollowerReaders = true;
+      follower.announceReaders();
+    }
+    return hasFollowerReaders;
+  }
+
+  /** Tells the consumers of this follower if it can serve them no longer. */
+  public void reviewFollowerReads() {
+    if (hasFollowerReaders && !isReadableFollower()) {
+      hasFollowerReaders = false;
+      listeners.notifyListeners(Listener::handleRoleChange, this);
+    }
+  }
+
+  private boolean isReadableFollower() {
+    return follower != null
+        && follower.hasCommittedRecords()
+        && knownEpoch == state.leaderEpoch()
+        && (state.isrMask() & state.getReplicaBit(environment.brokerId())) != 0
+        && !services.mayBeOutdated().test(partitionId);
   }
 
   @Override
@@ -184,6 +227,7 @@ public final class PartitionReplica implements Replica {
       markReconciled();
     }
     publishRole();
+    reviewFollowerReads();
     if (deposedLeader != null) {
       deposedLeader.finishDrainIfBlocked();
     }
@@ -240,6 +284,7 @@ public final class PartitionReplica implements Replica {
     follower = null;
     if (previous != null) {
       previous.closeSession(faulty);
+      reviewFollowerReads();
     }
   }
 

@@ -70,6 +70,9 @@ final class PushSession implements SendSession, CatchUpSession {
   /** Whether the next live entry must be acknowledged even if it carries nothing new. */
   private boolean ackNeeded;
 
+  /** Whether the follower serves consumers. */
+  private boolean hasReaders;
+
   PushSession(
       long id,
       PeerLink link,
@@ -193,12 +196,21 @@ final class PushSession implements SendSession, CatchUpSession {
   }
 
   /**
-   * Sends the high watermark with the link's next frame, or at the latest when the monitor runs.
+   * Sends the high watermark with the link's next frame. Unless consumers wait for it, that may
+   * take until the monitor runs.
    */
   void sendHighWatermark() {
-    if (state == State.LIVE || isAwaitingAccept()) {
+    if (hasReaders) {
+      sendMutations();
+    } else if (state == State.LIVE || isAwaitingAccept()) {
       enqueueEntry();
     }
+  }
+
+  @Override
+  public void handleReaderNotice() {
+    hasReaders = true;
+    sendHighWatermark();
   }
 
   @Override

@@ -38,6 +38,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 public final class SimulatedClient {
   private static final int BROKER_TIMEOUT_MILLIS = 1000;
   private static final int FETCH_WAIT_MILLIS = 100;
+  private static final int RACK_FETCH_BYTES = 16_384;
 
   private final Simulator simulator;
   private final History history;
@@ -126,22 +127,57 @@ public final class SimulatedClient {
       long fetchOffset,
       int maxBytes,
       Consumer<Outcome<List<StoredRecord>>> callback) {
-    var request =
-        new FetchRequestData()
-            .setMaxWaitMs(FETCH_WAIT_MILLIS)
-            .setMinBytes(1)
-            .setMaxBytes(maxBytes)
-            .setTopics(
-                List.of(
-                    new FetchRequestData.FetchTopic()
-                        .setTopic(partition.topic())
-                        .setPartitions(
-                            List.of(
-                                new FetchRequestData.FetchPartition()
-                                    .setPartition(partition.partition())
-                                    .setCurrentLeaderEpoch(leaderEpoch)
-                                    .setFetchOffset(fetchOffset)
-                                    .setPartitionMaxBytes(maxBytes)))));
+    sendFetch(
+        brokerId,
+        createFetch(partition, leaderEpoch, fetchOffset, maxBytes),
+        callback,
+        result -> recordFetch(partition, fetchOffset, result));
+  }
+
+  /** Like {@link #fetchRecords}, for a consumer with a {@code client.rack}. */
+  public void fetchInRack(
+      int brokerId,
+      TopicPartition partition,
+      String rack,
+      int leaderEpoch,
+      long fetchOffset,
+      int maxWaitMillis,
+      Consumer<Outcome<FetchResult>> callback) {
+    sendFetch(
+        brokerId,
+        createFetch(partition, leaderEpoch, fetchOffset, RACK_FETCH_BYTES)
+            .setRackId(rack)
+            .setMaxWaitMs(maxWaitMillis),
+        callback,
+        result ->
+            new FetchResult(
+                recordFetch(partition, fetchOffset, result), result.preferredReadReplica()));
+  }
+
+  private static FetchRequestData createFetch(
+      TopicPartition partition, int leaderEpoch, long fetchOffset, int maxBytes) {
+    return new FetchRequestData()
+        .setMaxWaitMs(FETCH_WAIT_MILLIS)
+        .setMinBytes(1)
+        .setMaxBytes(maxBytes)
+        .setTopics(
+            List.of(
+                new FetchRequestData.FetchTopic()
+                    .setTopic(partition.topic())
+                    .setPartitions(
+                        List.of(
+                            new FetchRequestData.FetchPartition()
+                                .setPartition(partition.partition())
+                                .setCurrentLeaderEpoch(leaderEpoch)
+                                .setFetchOffset(fetchOffset)
+                                .setPartitionMaxBytes(maxBytes)))));
+  }
+
+  private <T> void sendFetch(
+      int brokerId,
+      FetchRequestData request,
+      Consumer<Outcome<T>> callback,
+      Function<FetchResponseData.PartitionData, T> interpreter) {
     exchangeMessages(
         brokerId,
         request,
@@ -150,8 +186,7 @@ public final class SimulatedClient {
         callback,
         response -> {
           var result = response.responses().getFirst().partitions().getFirst();
-          return Outcome.fromErrorCode(
-              result.errorCode(), () -> recordFetch(partition, fetchOffset, result));
+          return Outcome.fromErrorCode(result.errorCode(), () -> interpreter.apply(result));
         });
   }
 
@@ -352,6 +387,11 @@ public final class SimulatedClient {
   <T> T recordAndReturn(Observation observation, T result) {
     history.recordObservation(observation);
     return result;
+  }
+
+  /** The records of a fetch, or the broker that it was redirected to. */
+  public record FetchResult(List<StoredRecord> records, int readReplicaId) {
+    public static final int NO_REDIRECT = -1;
   }
 
   /** The broker to which requests should go. */

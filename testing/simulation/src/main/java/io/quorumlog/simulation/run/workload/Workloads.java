@@ -2,6 +2,7 @@ package io.quorumlog.simulation.run.workload;
 
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.Topology;
 import io.quorumlog.simulation.run.plan.FaultProfile;
 import io.quorumlog.simulation.run.plan.RunPlan;
 import java.time.Duration;
@@ -53,6 +54,11 @@ public final class Workloads {
       workloads.add(new ProducerWorkload(cluster, partition, false));
       workloads.add(new ConsumerWorkload(cluster, partition, deleter::getRequestedOffset));
       workloads.add(new OffsetCommitWorkload(cluster, partition));
+      if (plan.rackCount() > 0) {
+        String rack = Topology.getRackName(random.nextInt(plan.rackCount()));
+        workloads.add(
+            new RackConsumerWorkload(cluster, partition, rack, deleter::getRequestedOffset));
+      }
       if (random.nextInt(4) == 0) {
         workloads.add(deleter);
       }
