@@ -60,7 +60,8 @@ final class LossSpreadMeter {
         }
         LivenessMessage.Timing timing = contact.heartbeat().timing();
         long ageNanos = contact.silenceNanos() + timing.sendNanos() - timing.lossAppliedNanos();
-        delaysById.put(broker.brokerId(), nowNanos - ageNanos - loss.commitNanos());
+        // A broker can apply an entry before this controller does.
+        delaysById.put(broker.brokerId(), Math.max(0, nowNanos - ageNanos - loss.commitNanos()));
       }
     }
     loss = null;

@@ -10,14 +10,18 @@ import io.quorumlog.metadata.MetadataDelta;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LossSpreadMeterTest {
   private static final long COMMIT_NANOS = 1000;
   private static final long NOW_NANOS = 2000;
 
-  @Test
-  void timesLastPeerAndLastBrokerOnceAllHaveApplied() {
+  /** A broker can apply an entry before the controller's own loop does. */
+  @ParameterizedTest
+  @CsvSource({"15, 80, 15, 80", "-40, -10, 0, 0"})
+  void timesLastPeerAndLastBrokerOnceAllHaveApplied(
+      long peerDelayNanos, long otherDelayNanos, long expectedPeersNanos, long expectedAllNanos) {
     var cluster = new ControlPlane(1, 1, 4);
     var partitionId = cluster.createPartition(1, 2);
     ClusterImage previous = cluster.getImage();
@@ -28,15 +32,15 @@ class LossSpreadMeterTest {
     meter.handleDelta(
         new MetadataDelta(previous, image, List.of(1), List.of(partitionId), List.of(), List.of()),
         COMMIT_NANOS);
-    BrokerContact peer = createContact(image.getEndOffset(), 15);
-    BrokerContact other = createContact(image.getEndOffset(), 80);
+    BrokerContact peer = createContact(image.getEndOffset(), peerDelayNanos);
+    BrokerContact other = createContact(image.getEndOffset(), otherDelayNanos);
 
     assertThat(
             meter.completeMeasurement(
                 Map.of(2, peer, 3, other, 4, createContact(previous.getEndOffset(), 0)), NOW_NANOS))
         .isNull();
     assertThat(meter.completeMeasurement(Map.of(2, peer, 3, other, 4, peer), NOW_NANOS))
-        .isEqualTo(new LossSpreadMeter.Spread(15, 80));
+        .isEqualTo(new LossSpreadMeter.Spread(expectedPeersNanos, expectedAllNanos));
     assertThat(meter.isMeasuring()).isFalse();
   }
 

@@ -69,7 +69,10 @@ final class ControllerEndpoints {
     handlers.put("/dashboard.json", query -> exportDashboard(!"false".equals(query.get("lag"))));
     handlers.put("/balancer.json", _ -> Response.ofJson(readBalancerStatus()));
     handlers.put("/lag.json", _ -> Response.ofJson(computeLag(readImage())));
-    handlers.put("/partitions.json", query -> exportPartitions(query.getOrDefault("query", "")));
+    handlers.put(
+        "/partitions.json",
+        query ->
+            exportPartitions(query.getOrDefault("query", ""), "true".equals(query.get("all"))));
     handlers.putAll(DashboardFiles.createHandlers());
     return handlers;
   }
@@ -105,11 +108,11 @@ final class ControllerEndpoints {
             lag));
   }
 
-  private Response exportPartitions(String query) throws Exception {
+  private Response exportPartitions(String query, boolean listsAll) throws Exception {
     ClusterImage image = readImage();
     return Response.ofJson(
         PartitionLookup.findPartitions(
-            image, readObservations(image).unreachableBrokerIds(), query));
+            image, readObservations(image).unreachableBrokerIds(), query, listsAll));
   }
 
   private Observations readObservations(ClusterImage image) throws Exception {

@@ -2,11 +2,15 @@ package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.launcher.Topology;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
@@ -69,6 +73,37 @@ class DashboardOutageTest {
       assertThat(browser.countElements("main.stale")).isEqualTo(1);
       browser.saveScreenshot("dashboard-frozen");
     }
+  }
+
+  @Test
+  void keepsDeadBrokerUnreachableWhileControllerRestartsWithoutQuorum() throws Exception {
+    try (TemporaryCluster cluster = TemporaryCluster.start(5, 1, Map.of())) {
+      int observerId = Topology.FIRST_CONTROLLER_ID;
+      for (int id = observerId + 1; id < observerId + 5; id++) {
+        cluster.killNode(id);
+      }
+      cluster.killNode(1);
+      Clients.waitUntil(
+          "the broker is unreachable",
+          () -> !fetchView(cluster, observerId).at("/health/brokers/0/isReachable").asBoolean());
+      cluster.getProcesses().spawnNodes(List.of(cluster.getNode(observerId + 1)));
+      Set<Long> reportTimes = new HashSet<>();
+      Clients.waitUntil(
+          "the restarted controller has reported five times",
+          () -> {
+            JsonNode view = fetchView(cluster, observerId);
+            assertThat(view.at("/health/brokers/0/isReachable").asBoolean(true)).isFalse();
+            if (view.at("/controllers/1/metadataOffset").isNumber()) {
+              reportTimes.add(view.at("/controllers/1/lastContactMillis").asLong());
+            }
+            return reportTimes.size() == 5;
+          });
+    }
+  }
+
+  private static JsonNode fetchView(TemporaryCluster cluster, int controllerId) throws Exception {
+    return new ObjectMapper()
+        .readTree(NodeHttp.fetchText(cluster, controllerId, "/dashboard.json?lag=false"));
   }
 
   /** Returns the time, the title and the reason of broker 3's loss. */

@@ -75,13 +75,56 @@ class DashboardScaleTest {
     }
   }
 
+  @Test
+  void findsPartitionsByPartOfNameAndByRisk() throws Exception {
+    try (var browser = new DashboardBrowser()) {
+      browser.openPage(startServer(createImage()));
+      browser.waitForText("down", getName("rack", FENCED_ID % 4));
+      browser.driver.findElement(By.id("lookup-query")).sendKeys("PIC-3999");
+      browser.waitForText("lookup", "topic-3999-49");
+      browser.driver.findElement(By.cssSelector("[data-query='at risk']")).click();
+      browser.waitForText("lookup", "Showing 200 of 1,500.");
+      browser.driver.findElement(By.id("lookup-export")).click();
+      assertThat(browser.driver.getPageSource().split("under_replicated", -1)).hasSize(1501);
+    }
+  }
+
+  @Test
+  void showsLagOnNarrowScreenAndKeepsItWhileStale() throws Exception {
+    try (var browser = new DashboardBrowser()) {
+      browser.driver.executeCdpCommand(
+          "Emulation.setDeviceMetricsOverride",
+          Map.of("width", 400, "height", 800, "deviceScaleFactor", 1, "mobile", true));
+      browser.openPage(startServer(createImage()));
+      browser.waitForText("groups", "Showing 200 of 24,000.");
+      assertThat(
+              browser.driver.executeScript(
+                  """
+                  const groups = document.getElementById("groups");
+                  return groups.querySelector("td.number").getBoundingClientRect().right <= groups.getBoundingClientRect().right;
+                  """))
+          .isEqualTo(true);
+      browser.driver.executeScript(
+          """
+          window.fetch = async (path) => {
+            if (path === "lag.json") setTimeout(() => document.body.classList.add("lag-failed"));
+            throw new Error("refused");
+          };
+          """);
+      Clients.waitUntil("lag.json fails", () -> browser.countElements(".lag-failed .stale") == 1);
+      assertThat(browser.readText("groups")).contains("Showing 200 of 24,000.");
+    }
+  }
+
   private static String startServer(ClusterImage image) {
     Map<String, RequestHandler> handlers = new HashMap<>(DashboardFiles.createHandlers());
     handlers.put("/dashboard.json", _ -> Response.ofJson(createView(image)));
     handlers.put(
         "/partitions.json",
         query ->
-            Response.ofJson(PartitionLookup.findPartitions(image, Set.of(), query.get("query"))));
+            Response.ofJson(
+                PartitionLookup.findPartitions(
+                    image, Set.of(), query.get("query"), query.containsKey("all"))));
     List<ClusterLag.GroupLag> groups =
         createRows(
             24_000,

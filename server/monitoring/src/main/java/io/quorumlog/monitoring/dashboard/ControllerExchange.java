@@ -88,16 +88,15 @@ public final class ControllerExchange {
                   ? Long.valueOf(loop.getWallClockMillis())
                   : link.findLastReportMillis()));
     }
-    Set<Integer> commonlySilentIds = new TreeSet<>(ownReport.silentBrokerIds());
-    streamPeerReports()
-        .forEach(report -> commonlySilentIds.retainAll(Set.copyOf(report.silentBrokerIds())));
+    Set<Integer> aliveIds = new TreeSet<>(ownReport.aliveBrokerIds());
+    streamPeerReports().forEach(report -> aliveIds.addAll(report.aliveBrokerIds()));
     // The reports are up to two intervals old, and a fencing has confirmed the silence already.
     Set<Integer> unreachableIds =
         image.getBrokers().stream()
             .filter(
                 broker ->
                     broker.state() == BrokerRegistration.State.FENCED
-                        || commonlySilentIds.contains(broker.brokerId()))
+                        || !aliveIds.contains(broker.brokerId()))
             .map(BrokerRegistration::brokerId)
             .filter(brokerId -> !isAlive(contacts.get(brokerId)))
             .collect(Collectors.toSet());
@@ -125,12 +124,9 @@ public final class ControllerExchange {
       ClusterImage image,
       Map<Integer, BrokerContact> contacts) {
     voters = quorum.voters();
-    List<Integer> silentIds =
-        image.getBrokers().stream()
-            .map(BrokerRegistration::brokerId)
-            .filter(id -> !isAlive(contacts.get(id)))
-            .toList();
-    ownReport = new ControllerReport(nodeId, isActive, image.getEndOffset(), silentIds, null);
+    List<Integer> aliveIds =
+        contacts.keySet().stream().filter(id -> isAlive(contacts.get(id))).toList();
+    ownReport = new ControllerReport(nodeId, isActive, image.getEndOffset(), aliveIds, null);
     streamPeerReports()
         .filter(ControllerReport::isActive)
         .forEach(report -> history.recordActiveOffset(report.metadataOffset()));

@@ -6,6 +6,7 @@ import io.quorumlog.metadata.TopicImage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -15,19 +16,23 @@ import java.util.stream.IntStream;
 /**
  * The contents of {@code /partitions.json}.
  *
- * @param partitions a bounded number of the {@code matchCount} matches, the worst first
+ * @param partitions the first of the {@code matchCount} matches, the worst first
  */
 public record PartitionLookup(int matchCount, List<PartitionRow> partitions) {
   private static final int MAX_ROW_COUNT = 200;
   private static final Pattern PARTITION = Pattern.compile("(.+)[-: ](\\d{1,9})");
-  private static final Pattern BROKER = Pattern.compile("broker (\\d{1,9})");
+  private static final Pattern BROKER = Pattern.compile("(?i)broker (\\d{1,9})");
+  private static final String AT_RISK_QUERY = "at risk";
 
   /**
-   * Finds the partitions that {@code query} names: {@code TOPIC}, {@code TOPIC-INDEX} or {@code
-   * broker ID}. A name such as {@code orders-1} can match in both of the first two ways.
+   * Finds the partitions that {@code query} names: {@code TOPIC}, {@code TOPIC-INDEX}, {@code
+   * broker ID} or {@code at risk}. A name such as {@code orders-1} can match in both of the first
+   * two ways. Any other query finds the topics whose names contain it, in any case.
+   *
+   * @param listsAll whether all matches are listed, instead of a bounded number
    */
   public static PartitionLookup findPartitions(
-      ClusterImage image, Set<Integer> unreachableBrokerIds, String query) {
+      ClusterImage image, Set<Integer> unreachableBrokerIds, String query, boolean listsAll) {
     List<PartitionId> matches = new ArrayList<>();
     Matcher partition = PARTITION.matcher(query);
     TopicImage prefixTopic = partition.matches() ? image.getTopic(partition.group(1)) : null;
@@ -37,20 +42,34 @@ public record PartitionLookup(int matchCount, List<PartitionRow> partitions) {
     }
     TopicImage topic = image.getTopic(query);
     if (topic != null) {
-      IntStream.range(0, topic.getPartitionCount())
-          .forEach(index -> matches.add(new PartitionId(topic.getId(), index)));
+      addPartitions(topic, matches);
     }
     Matcher broker = BROKER.matcher(query);
     if (broker.matches()) {
       matches.addAll(image.listPartitionsOfBroker(Integer.parseInt(broker.group(1))));
     }
-    return new PartitionLookup(
-        matches.size(),
+    boolean selectsRisk = query.equalsIgnoreCase(AT_RISK_QUERY);
+    if (matches.isEmpty() && !query.isEmpty()) {
+      String text = query.toLowerCase(Locale.ROOT);
+      for (TopicImage candidate : image.getTopics()) {
+        if (selectsRisk || candidate.getName().toLowerCase(Locale.ROOT).contains(text)) {
+          addPartitions(candidate, matches);
+        }
+      }
+    }
+    List<PartitionRow> rows =
         matches.stream()
             .map(id -> describePartition(image, unreachableBrokerIds, id))
+            .filter(row -> !selectsRisk || row.condition() != PartitionCondition.HEALTHY)
             .sorted(Comparator.comparing(PartitionRow::condition))
-            .limit(MAX_ROW_COUNT)
-            .toList());
+            .toList();
+    return new PartitionLookup(
+        rows.size(), listsAll ? rows : rows.subList(0, Math.min(rows.size(), MAX_ROW_COUNT)));
+  }
+
+  private static void addPartitions(TopicImage topic, List<PartitionId> partitionIds) {
+    IntStream.range(0, topic.getPartitionCount())
+        .forEach(index -> partitionIds.add(new PartitionId(topic.getId(), index)));
   }
 
   private static PartitionRow describePartition(

@@ -65,7 +65,11 @@ async function refreshView() {
 }
 
 async function refreshLag() {
-  lag = await fetchJson("lag.json", LAG_TIMEOUT_MILLIS).catch(() => null);
+  lag = await fetchJson("lag.json", LAG_TIMEOUT_MILLIS).catch(async () => {
+    // A stale page keeps its last lag. The view may not have failed yet.
+    await refreshView();
+    return viewError ? lag : null;
+  });
 }
 
 async function refreshBalancer() {

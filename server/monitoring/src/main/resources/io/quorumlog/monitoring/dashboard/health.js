@@ -134,6 +134,7 @@ export function renderBrokers(view) {
     columns: {
       Down: textColumn((broker) => broker.id, (broker) => createBrokerTile(view, broker)),
       Host: nameColumn((broker) => broker.host),
+      Rack: nameColumn((broker) => broker.rack || "none"),
       Since: numberColumn((broker) => (broker.state === "FENCED" ? findLoss(broker)?.startMillis : null), formatTime),
       Heartbeats: textColumn((broker) => (broker.isReachable ? "arrive" : "none")),
       Reason: proseColumn(describeReason),
@@ -186,6 +187,10 @@ export function renderPartitionsAtRisk(view) {
 
 /** {@code lookup} is null without a query or an answer. */
 export function renderLookup(view, lookup, query) {
+  Object.assign(document.getElementById("lookup-export"), {
+    hidden: !lookup?.matchCount,
+    href: `partitions.json?${new URLSearchParams({ query, all: true })}`,
+  });
   renderTable("lookup", {
     rows: lookup?.partitions ?? [],
     totalCount: lookup?.matchCount,
