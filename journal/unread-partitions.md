@@ -35,4 +35,5 @@ The first guess, from reading the code, was a revocation that a member never ack
 ## Not built
 
 - Starting a recreated topic above its predecessor's leader epochs would hide the first two defects. They also occur with Kafka, and the Java member would still hold the old topic's offset.
-- `PendingLeaves` repeats only failed classic leave requests. A member with `group.protocol=consumer` whose leave fails stays for its session timeout. No run showed that.
+
+The commit of the old topic's offset was [fixed later](bugs/member-committed-deleted-topics-offset.md), and `PendingLeaves` now also repeats the failed leave of a member with `group.protocol=consumer`.

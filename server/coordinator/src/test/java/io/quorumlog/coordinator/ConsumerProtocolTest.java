@@ -261,4 +261,18 @@ class ConsumerProtocolTest {
         .groups()
         .getFirst();
   }
+
+  @Test
+  void repeatsFailedLeaveWhenAnotherMemberJoins() {
+    var leaving = new ConsumerClient(fixture, "leaving");
+    ConsumerClient.convergeGroup(List.of(leaving));
+    fixture.partition.belowMinIsr = true;
+    assertThat(leaving.leaveGroup()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    fixture.partition.belowMinIsr = false;
+
+    var successor = new ConsumerClient(fixture, "successor");
+    ConsumerClient.convergeGroup(List.of(successor));
+
+    assertThat(successor.countPartitions()).isEqualTo(CoordinatorFixture.PARTITION_COUNT);
+  }
 }

@@ -5,7 +5,9 @@ import io.quorumlog.common.wire.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,14 @@ public record TopicDeletions(List<Deletion> deletions, long omittedEndOffset) {
 
   public boolean containsTopic(UUID topicId) {
     return deletions.stream().anyMatch(deletion -> topicId.equals(deletion.topicId()));
+  }
+
+  /** Returns the listed names that were deleted after the image with {@code endOffset}. */
+  public Set<String> findNamesDeletedAfter(long endOffset) {
+    return deletions.reversed().stream()
+        .takeWhile(deletion -> deletion.endOffset() > endOffset)
+        .map(Deletion::topicName)
+        .collect(Collectors.toSet());
   }
 
   TopicDeletions addDeletions(

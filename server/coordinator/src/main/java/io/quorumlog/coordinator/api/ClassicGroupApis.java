@@ -147,19 +147,6 @@ public final class ClassicGroupApis {
         Collections.nCopies(identities.size(), error));
   }
 
-  /** A new member would otherwise wait for the session timeouts of members that have left. */
-  private void retryPendingLeaves(JoinGroupRequestData request) {
-    PendingLeaves pendingLeaves = router.findPendingLeaves(request.groupId());
-    Group group = router.findGroup(request.groupId());
-    if (pendingLeaves == null || group == null || group.hasMember(request.memberId(), null)) {
-      return;
-    }
-    List<MemberIdentity> identities = pendingLeaves.retainStoredMembers(request.groupId());
-    if (!identities.isEmpty()) {
-      group.leaveGroup(identities, (_, _) -> {});
-    }
-  }
-
   private void sendLeaveResponse(
       RequestContext context,
       List<MemberIdentity> identities,
@@ -203,7 +190,7 @@ public final class ClassicGroupApis {
     if (router.exceedsGroupLimit(shard, request.groupId())) {
       return Errors.POLICY_VIOLATION;
     }
-    retryPendingLeaves(request);
+    router.retryPendingLeaves(request.groupId(), request.memberId());
     if (!router.admitMember(
         shard, request.groupId(), request.memberId(), request.groupInstanceId())) {
       return GroupMemory.EXHAUSTED;

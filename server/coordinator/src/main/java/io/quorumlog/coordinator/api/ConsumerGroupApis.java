@@ -9,6 +9,7 @@ import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.group.GroupSummary;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.partition.PendingLeaves;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
@@ -97,11 +99,14 @@ public final class ConsumerGroupApis {
       @Nullable PartitionSet owned,
       RequestContext context) {
     Consumer<ConsumerGroupHeartbeatResponseData> responder =
-        response ->
-            batches
-                .worker()
-                .sendSizedResponse(
-                    context, ConsumerMessages.countEntries(response), () -> response);
+        response -> {
+          if (request.memberEpoch() < ConsumerMessages.JOIN_EPOCH) {
+            recordFailedLeave(request, Errors.forCode(response.errorCode()));
+          }
+          batches
+              .worker()
+              .sendSizedResponse(context, ConsumerMessages.countEntries(response), () -> response);
+        };
     CoordinatorShard shard = router.findShard(request.groupId());
     if (shard == null) {
       router.<ConsumerGroupHeartbeatResponseData>answerStableHeartbeat(
@@ -126,6 +131,18 @@ public final class ConsumerGroupApis {
       return;
     }
     group.handleHeartbeat(request, owned, context, responder);
+  }
+
+  private void recordFailedLeave(ConsumerGroupHeartbeatRequestData request, Errors error) {
+    PendingLeaves pendingLeaves = router.findPendingLeaves(request.groupId());
+    if (pendingLeaves != null && error == Errors.COORDINATOR_NOT_AVAILABLE) {
+      pendingLeaves.addMembers(
+          request.groupId(),
+          List.of(
+              new MemberIdentity()
+                  .setMemberId(request.memberId())
+                  .setGroupInstanceId(request.instanceId())));
+    }
   }
 
   /** Ends {@code request} and returns true if it might replace the sender's classic successor. */
@@ -161,6 +178,7 @@ public final class ConsumerGroupApis {
     if (router.exceedsGroupLimit(shard, groupId)) {
       throw Errors.POLICY_VIOLATION.exception("the coordinator has reached max.groups.per.broker");
     }
+    router.retryPendingLeaves(groupId, request.memberId());
     if (!router.admitMember(shard, groupId, request.memberId(), request.instanceId())) {
       throw GroupMemory.EXHAUSTED.exception("the coordinator has no memory for further members");
     }

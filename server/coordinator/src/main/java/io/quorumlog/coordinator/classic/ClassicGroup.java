@@ -41,6 +41,8 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
     for (ClassicMembership.Member stored : membership.members()) {
       ClassicMember member = roster.addMember(stored.memberId(), stored.profile());
       member.assignment = stored.assignment();
+      member.metadataOffset =
+          stored.metadataOffset() == 0 ? host.getImage().getEndOffset() : stored.metadataOffset();
       member.joinConnectionNanos = host.getLoop().getNanos();
       // A static member may have missed the rebalance, and then only its session timeout removes
       // it.
@@ -182,12 +184,19 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
       String memberId, @Nullable String instanceId, int generationId, List<TopicOffsets> offsets) {
     Errors error = handleHeartbeat(memberId, instanceId, generationId);
     // Members commit before they rejoin. Afterwards they own nothing until the next assignment.
-    if (error == Errors.NONE || error == Errors.REBALANCE_IN_PROGRESS) {
-      return rebalance.getPhase() == Phase.COMPLETING_REBALANCE
-          ? Errors.REBALANCE_IN_PROGRESS
-          : Errors.NONE;
+    if (error != Errors.NONE && error != Errors.REBALANCE_IN_PROGRESS) {
+      return error;
     }
-    return error;
+    if (rebalance.getPhase() == Phase.COMPLETING_REBALANCE) {
+      return Errors.REBALANCE_IN_PROGRESS;
+    }
+    ClassicMember member = Objects.requireNonNull(roster.getMember(memberId));
+    if (DeletedTopicPositions.isCommitOutdated(member, offsets, host.getImage())) {
+      // Only the loss of its membership makes a cooperative consumer drop its positions.
+      rebalance.removeMembers(List.of(member), "committed offsets of a deleted topic", _ -> {});
+      return Errors.UNKNOWN_MEMBER_ID;
+    }
+    return Errors.NONE;
   }
 
   @Override

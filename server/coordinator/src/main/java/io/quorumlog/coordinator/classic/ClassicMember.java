@@ -25,6 +25,9 @@ final class ClassicMember {
   /** When the connection of the member's last JoinGroup was opened, at the latest. */
   long joinConnectionNanos;
 
+  /** See {@link ClassicMembership.Member#metadataOffset}. */
+  long metadataOffset;
+
   private final MemberSessions sessions;
   private boolean removed;
   private @Nullable RequestContext parkedJoin;

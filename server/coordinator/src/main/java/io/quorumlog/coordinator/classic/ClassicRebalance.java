@@ -295,6 +295,9 @@ final class ClassicRebalance {
         member.assignment = entry.assignment();
       }
     }
+    for (ClassicMember member : roster.getMembers()) {
+      DeletedTopicPositions.handleAssignment(member, generation.protocolName(), host.getImage());
+    }
     assignmentHeapBytes = estimateAssignmentBytes();
     writingAssignment = true;
     writeMembership(

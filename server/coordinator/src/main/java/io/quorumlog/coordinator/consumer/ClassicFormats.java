@@ -135,7 +135,8 @@ final class ClassicFormats {
                         memberId,
                         profile,
                         encodeAssignment(
-                            roster.getExistingMember(memberId).progress().assigned(), image))));
+                            roster.getExistingMember(memberId).progress().assigned(), image),
+                        image.getEndOffset())));
     return new ClassicMembership(
         groupEpoch,
         ClassicMembership.Phase.PREPARING_REBALANCE,

@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData.DescribedGroup;
@@ -156,7 +157,7 @@ public final class ConsumerGroup extends Group {
                 && (memberEpoch >= progress.minCommitEpoch()
                     || roster.hasHeldSince(memberId, memberEpoch, offsets)));
     if (isValid) {
-      return Errors.NONE;
+      return mayCommitDeletedTopic(progress, offsets) ? Errors.UNKNOWN_MEMBER_ID : Errors.NONE;
     }
     return roster.isClassic(memberId) ? Errors.ILLEGAL_GENERATION : Errors.STALE_MEMBER_EPOCH;
   }
@@ -254,5 +255,15 @@ public final class ConsumerGroup extends Group {
   private boolean isConverged() {
     return roster.getMembers().stream()
         .allMatch(member -> Reconciliation.isConverged(member, target.getGroupEpoch()));
+  }
+
+  /**
+   * Returns whether a member that still holds a deleted topic commits to one that it does not hold.
+   * A commit by name has then been resolved to the deleted topic's successor.
+   */
+  private boolean mayCommitDeletedTopic(Progress progress, List<TopicOffsets> offsets) {
+    Set<UUID> heldTopicIds = progress.collectHeldPartitions().indexesByTopic().keySet();
+    return offsets.stream().anyMatch(topic -> !heldTopicIds.contains(topic.topicId()))
+        && heldTopicIds.stream().anyMatch(topicId -> host.getImage().getTopic(topicId) == null);
   }
 }

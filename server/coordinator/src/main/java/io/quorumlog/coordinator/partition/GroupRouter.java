@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -100,6 +101,19 @@ public final class GroupRouter {
   public @Nullable PendingLeaves findPendingLeaves(String groupId) {
     OffsetsPartition partition = findPartition(groupId);
     return partition == null ? null : partition.findPendingLeaves();
+  }
+
+  /** A new member would otherwise wait for the session timeouts of members that have left. */
+  public void retryPendingLeaves(String groupId, String joiningMemberId) {
+    PendingLeaves pendingLeaves = findPendingLeaves(groupId);
+    Group group = findGroup(groupId);
+    if (pendingLeaves == null || group == null || group.hasMember(joiningMemberId, null)) {
+      return;
+    }
+    List<MemberIdentity> identities = pendingLeaves.retainStoredMembers(groupId);
+    if (!identities.isEmpty()) {
+      group.leaveGroup(identities, (_, _) -> {});
+    }
   }
 
   /** A member that sends a further request has not left. */

@@ -11,8 +11,8 @@ import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored members of one offsets partition whose LeaveGroup request has not succeeded. Clients
- * do not repeat that request, and it fails for as long as the partition is below its min ISR.
+ * The stored members of one offsets partition whose request to leave has not succeeded. Clients do
+ * not repeat that request, and it fails for as long as the partition is below its min ISR.
  */
 public final class PendingLeaves {
   private final Function<String, @Nullable StoredGroup> groupLookup;

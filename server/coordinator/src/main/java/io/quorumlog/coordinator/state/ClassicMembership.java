@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.state;
 
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 import java.util.List;
 import java.util.Set;
@@ -63,8 +64,17 @@ public record ClassicMembership(
       int rebalanceTimeoutMillis,
       List<Protocol> protocols) {}
 
-  /** A member and its opaque assignment. */
-  public record Member(String memberId, Profile profile, byte[] assignment) {}
+  /**
+   * A member and its opaque assignment.
+   *
+   * @param metadataOffset the member has no position in a topic that was deleted before this end
+   *     offset of the metadata log, or 0 if that is unknown
+   */
+  public record Member(
+      String memberId,
+      Profile profile,
+      byte[] assignment,
+      @Since(value = 6, ignorable = true) long metadataOffset) {}
 
   @Override
   public boolean hasMembers() {
