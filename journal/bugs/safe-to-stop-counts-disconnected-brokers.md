@@ -1,4 +1,4 @@
-# Open: `safe-to-stop` counts unfenced brokers that reach no controller
+# `safe-to-stop` counted unfenced brokers that reach no controller
 
 **Found by** a model-run test of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `StopCheck` assumes that every unfenced broker can follow an ISR change. Neither remaining replica can learn of the smaller ISR.
 
-**Why it is open.** It was found late, and no fix was attempted. `/health/ready` of the disconnected leader answers 503, so an operator can check the remaining brokers before a stop.
+**Fix.** Each remaining broker must [reach the active controller](../stop-check.md) during the check.
 
-**Test.** `PartialCutTest.staysWritableAfterStopOfOnlyReplicaThatReachesControllers` is expected to fail. It shows the outage, and does not run `StopCheck`, so a fix in that class needs its own test.
+**Test.** `PartialCutTest.refusesStopOfOnlyReplicaThatReachesControllers`.

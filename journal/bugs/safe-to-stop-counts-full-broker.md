@@ -9,6 +9,6 @@
 **Fix.** It reads the free space of the ISR members, and counts only those that accept replicated batches. Stopping a full broker stays safe.
 One remaining member must also accept producers. A first version read the space last, and so approved a stop on an ISR of 20 s ago when a broker paused. The quorum and the ISRs are now read again afterwards.
 
-**Cost.** The check reads the cluster twice, and sends two requests to each remaining ISR member. If one of those runs but refuses connections, as at `max.connections`, the command fails after 70 s.
+**Cost.** One [probe](../stop-check.md) of each ISR member.
 
-**Test.** `OperationReportsTest.countsNoFullIsrMemberInStopCheck`, `OperationReportsTest.refusesStopOfLastIsrMemberThatAcceptsProducers`, `FrozenBrokerOperationsTest.readsPartitionsAfterWaitForDiskUsage` and `queriesOnlyRemainingIsrMembersInStopCheck`.
+**Test.** `OperationReportsTest.countsNoFullIsrMemberInStopCheck`, `OperationReportsTest.refusesStopOfLastIsrMemberThatAcceptsProducers`.

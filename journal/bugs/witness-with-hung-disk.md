@@ -10,7 +10,7 @@
 
 **Cost.** One metadata entry at the start and at the end of such a stall. The hang shows only once there is a metadata entry to write, so it stays unnoticed in a cluster without any writes or changes.
 
-**Open.** `safe-to-stop` still counts that broker as a witness and as in sync. Fencing it was not attempted, because slow metadata writes on shared disks could then fence many brokers.
+**Open.** The broker stays in its ISRs, although `safe-to-stop` [does not count it](../stop-check.md). Fencing it was not attempted, because slow metadata writes on shared disks could then fence many brokers.
 `BareMajorityTest.fencesIdleBrokerWhoseDiskHangs` is expected to fail.
 
 **Test.** `BareMajorityTest.replacesIdleWitnessesWhoseDisksHang` and `restoresWitnessesWhoseDisksRecover`.

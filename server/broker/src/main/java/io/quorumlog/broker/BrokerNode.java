@@ -4,6 +4,7 @@ import io.quorumlog.broker.admin.AdminApis;
 import io.quorumlog.broker.admin.AdminSettings;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.load.LoadReporter;
+import io.quorumlog.broker.operations.OperationsQueryHandler;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.broker.security.AuthorizationBarrier;
@@ -161,7 +162,15 @@ public final class BrokerNode implements Node {
         .forEach(binding -> bindings.add(services.loadMeter().observeGroups(binding)));
     var adminApis =
         new AdminApis(
-            runtime, loop, settings, metadata, session, replicas, security::enforcesAcls, SETTINGS);
+            runtime,
+            loop,
+            settings,
+            metadata,
+            session,
+            replicas,
+            security::enforcesAcls,
+            SETTINGS,
+            new OperationsQueryHandler(services, observer)::handleRequest);
     bindings.addAll(adminApis.getApiBindings());
     server =
         new KafkaServer(

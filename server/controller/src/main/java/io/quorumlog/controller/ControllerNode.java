@@ -126,6 +126,8 @@ public final class ControllerNode implements Node {
             adminOperations);
 
     loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);
+    loop.getNetwork()
+        .serve(Service.NODE_HEALTH, new ControllerHealthService(voter)::acceptConnection);
     loop.execute(() -> RequestPathLinker.linkRequestPath(adminOperations));
   }
 

@@ -31,6 +31,12 @@ public interface Observer {
   /** Returns the age of the disk write behind which a vote as a witness would wait, or 0. */
   long getWriteAgeNanos();
 
+  /** Returns whether a vote of this observer as a witness counts toward a quorum. */
+  boolean canVote();
+
+  /** Writes the file that a vote would change, and runs {@code callback} once it is durable. */
+  void rewriteWitnessState(Runnable callback);
+
   /** Asks for the next entries before the other observers, because writes wait for them. */
   void prioritizeFetch();
 

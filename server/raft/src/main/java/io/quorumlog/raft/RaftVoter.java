@@ -97,6 +97,11 @@ public final class RaftVoter implements Voter {
   }
 
   @Override
+  public void rewriteState(Runnable callback) {
+    raftLoop.execute(() -> member.rewriteState(() -> applicationLoop.execute(callback)));
+  }
+
+  @Override
   public void shutDown(Runnable onStopped) {
     raftLoop.execute(() -> member.shutDown(() -> applicationLoop.execute(onStopped)));
   }

@@ -71,6 +71,9 @@ public interface Voter {
    */
   void checkReadiness(Consumer<Boolean> callback);
 
+  /** Writes the file that a vote would change, and runs {@code callback} once it is durable. */
+  void rewriteState(Runnable callback);
+
   /** Resigns if it leads, then calls {@code onStopped} within a bounded time. */
   void shutDown(Runnable onStopped);
 }

@@ -26,5 +26,7 @@ public enum Service {
   /** A connection that a controller passes on, between two nodes that cannot reach each other. */
   RELAY,
   /** One message from an active broker to a fenced one with which it shares no partition. */
-  FENCING_NOTICE
+  FENCING_NOTICE,
+  /** One probe of a node by a broker, for the operator's commands. */
+  NODE_HEALTH
 }

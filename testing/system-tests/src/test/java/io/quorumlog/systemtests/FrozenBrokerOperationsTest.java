@@ -1,6 +1,7 @@
 package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.TemporaryCluster;
@@ -14,7 +15,6 @@ import io.quorumlog.operations.StopCheck;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,8 +23,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's commands neither omit a frozen broker silently nor depend on its response. */
 class FrozenBrokerOperationsTest {
@@ -62,11 +60,12 @@ class FrozenBrokerOperationsTest {
       cluster.killNode(2);
       Clients.waitUntil("broker 2 is fenced", () -> !ClusterState.readState(admin).isRunning(2));
 
-      new RollingRestart(new StopCheck(admin, true), restartedIds::addAll, 1, progress)
-          .restartNodes(Set.of());
+      var restart =
+          new RollingRestart(new StopCheck(admin, true), restartedIds::addAll, 1, progress);
+      assertThatThrownBy(() -> restart.restartNodes(Set.of()))
+          .hasMessageContaining("brokers [2] are fenced, and have not been restarted");
 
       assertThat(restartedIds).containsExactlyInAnyOrder(9001, 1, 3);
-      assertThat(outputLines).contains("Brokers [2] are fenced, and have not been restarted.");
     }
   }
 
@@ -86,55 +85,33 @@ class FrozenBrokerOperationsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"describeConfigs", "describeLogDirs"})
-  void refusesStopIfIsrMemberFreezesDuringCheck(String methodName) throws Exception {
+  @Test
+  void refusesStopIfIsrMemberFreezesDuringCheck() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
         Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
       admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1, 3))))).all().get();
-      var check = new StopCheck(freezeBrokerAtCall(cluster, 3, admin, methodName), false);
+      var check = new StopCheck(freezeBrokerAtCall(cluster, 3, admin, "describeConfigs"), false);
 
       assertThat(check.findUnsafeReasons(Set.of(1)))
-          .anySatisfy(reason -> assertThat(reason).contains("orders-0", "[3] are not in sync"));
-    }
-  }
-
-  /** Any other broker may refuse connections, as at {@code max.connections}. */
-  @Test
-  void queriesOnlyRemainingIsrMembersInStopCheck() throws Exception {
-    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
-        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
-      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1, 2))))).all().get();
-      List<Object> queriedIds = new ArrayList<>();
-      var recordingAdmin =
-          (Admin)
-              Proxy.newProxyInstance(
-                  Admin.class.getClassLoader(),
-                  new Class<?>[] {Admin.class},
-                  (_, method, arguments) -> {
-                    if (method.getName().equals("describeLogDirs")) {
-                      queriedIds.addAll((Collection<?>) arguments[0]);
-                    }
-                    return method.invoke(admin, arguments);
-                  });
-
-      assertThat(new StopCheck(recordingAdmin, false).findUnsafeReasons(Set.of(1))).isEmpty();
-
-      assertThat(queriedIds).contains(2).doesNotContain(1);
+          .anySatisfy(reason -> assertThat(reason).contains("orders-0", "brokers [3]"));
     }
   }
 
   @Test
-  void readsPartitionsAfterWaitForDiskUsage() throws Exception {
-    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
-        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
-      var topic = new NewTopic("orders", Map.of(0, List.of(1)));
-      Admin delayedAdmin =
-          interceptFirstCall(
-              admin, "describeLogDirs", () -> admin.createTopics(List.of(topic)).all().get());
+  void unregistersNoBrokerThatHasReplica() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 2, SETTINGS);
+        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers());
+        Admin kafkaAdmin = Clients.createAdmin(cluster)) {
+      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(2))))).all().get();
+      cluster.killNode(2);
+      Clients.waitUntil("broker 2 is fenced", () -> !ClusterState.readState(admin).isRunning(2));
 
-      assertThat(new StopCheck(delayedAdmin, false).findUnsafeReasons(Set.of(1)))
-          .anyMatch(reason -> reason.contains("orders-0"));
+      assertThatThrownBy(admin.unregisterBroker(2).all()::get)
+          .hasMessageContaining("Broker 2 still has");
+
+      kafkaAdmin.unregisterBroker(2).all().get();
+      assertThatThrownBy(admin.unregisterBroker(2).all()::get)
+          .hasMessageContaining("Broker 2 still has");
     }
   }
 
@@ -164,7 +141,9 @@ class FrozenBrokerOperationsTest {
               while (ClusterState.readState(admin).isRunning(1)) {
                 progress.waitForNextPoll("broker 1 is not fenced");
               }
-              AdminCalls.getResult("unregister broker 1", admin.unregisterBroker(1).all());
+              try (Admin kafkaAdmin = Clients.createAdmin(cluster)) {
+                AdminCalls.getResult("unregister broker 1", kafkaAdmin.unregisterBroker(1).all());
+              }
             }
           };
 

@@ -1,10 +1,11 @@
 package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.launcher.RequestBatches;
 import io.quorumlog.launcher.TemporaryCluster;
-import io.quorumlog.operations.StopCheck;
+import io.quorumlog.operations.Decommission;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -41,7 +42,8 @@ class ManyTopicsOperationsTest {
               Proxy.newProxyInstance(
                   Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, countItems);
 
-      assertThat(new StopCheck(countingAdmin, false).findUnsafeReasons(Set.of(1))).isNotEmpty();
+      assertThatThrownBy(() -> new Decommission(countingAdmin, Set.of(1), 0.1, true).planMoves())
+          .hasMessageContaining("cannot decommission");
 
       assertThat(itemCounts).allMatch(count -> count <= RequestBatches.MAX_ITEM_COUNT);
       assertThat(itemCounts.stream().mapToInt(Integer::intValue).sum())

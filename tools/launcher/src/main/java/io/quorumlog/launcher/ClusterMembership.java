@@ -40,7 +40,10 @@ public final class ClusterMembership {
   private final MembershipClient client;
   private final Duration timeout;
 
-  /** {@code timeout} applies to each step. */
+  /**
+   * {@code admin} must have the client id of the operator's commands. {@code timeout} applies to
+   * each step.
+   */
   public ClusterMembership(
       ClusterDirectory directory, ClusterProcesses processes, Admin admin, Duration timeout) {
     this.directory = directory;
@@ -88,11 +91,10 @@ public final class ClusterMembership {
           "node %d is neither a voter nor a node of this machine".formatted(nodeId));
     }
     if (node != null && node.role() == NodeRole.BROKER) {
-      checkEmpty(nodeId, "move them first with 'quorumlog decommission'");
+      // This description can be outdated. It only avoids the stop of a broker that is in use.
+      checkEmpty(nodeId);
       processes.stopNodes(List.of(node));
-      // A topic may have been created on it meanwhile.
-      checkEmpty(nodeId, "start it again, and move them with 'quorumlog decommission'");
-      client.unregisterBroker(nodeId);
+      client.unregisterEmptyBroker(nodeId);
     } else {
       client.removeVoter(nodeId);
       storeVoters();
@@ -103,11 +105,12 @@ public final class ClusterMembership {
     }
   }
 
-  private void checkEmpty(int brokerId, String remedy) throws InterruptedException {
+  private void checkEmpty(int brokerId) throws InterruptedException {
     long replicaCount = client.countAssignedReplicas(brokerId);
     if (replicaCount > 0) {
       throw new StartupException(
-          "broker %d still has %d replicas: %s".formatted(brokerId, replicaCount, remedy));
+          "broker %d still has %d replicas: move them first with 'quorumlog decommission'"
+              .formatted(brokerId, replicaCount));
     }
   }
 

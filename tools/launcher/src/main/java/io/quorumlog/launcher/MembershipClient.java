@@ -106,8 +106,9 @@ final class MembershipClient {
         () -> admin.removeRaftVoter(voterId, Uuid.ZERO_UUID).all(), Errors.VOTER_NOT_FOUND);
   }
 
-  void unregisterBroker(int brokerId) throws InterruptedException {
-    repeatChange(() -> admin.unregisterBroker(brokerId).all(), Errors.BROKER_ID_NOT_REGISTERED);
+  /** For the commands' client id, the controller refuses if the broker has a replica. */
+  void unregisterEmptyBroker(int brokerId) throws InterruptedException {
+    repeatRequest(() -> admin.unregisterBroker(brokerId).all());
   }
 
   private QuorumInfo fetchQuorum() throws InterruptedException {

@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.Lists;
 import io.quorumlog.common.StartupException;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.Lists;
 import io.quorumlog.launcher.RequestBatches;
 import io.quorumlog.operations.MovePlan.Move;
 import java.util.ArrayList;

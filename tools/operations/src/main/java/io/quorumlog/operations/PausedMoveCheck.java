@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.Lists;
 import io.quorumlog.common.StartupException;
 import java.time.Duration;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,29 +1,30 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.StartupException;
+import io.quorumlog.protocol.admin.BrokerStatus;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.QuorumInfo;
-import org.apache.kafka.common.Node;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restarts nodes in turn, each once it is safe to stop. The active controller comes after the
  * standbys, so that there is one election.
  *
- * @param maxBrokerCount the most brokers of one rack that restart together
+ * @param maxBrokerCount the most brokers of one rack that restart together, or null for one of each
+ *     cell
  */
 public record RollingRestart(
-    StopCheck check, Restarter restarter, int maxBrokerCount, Progress progress) {
+    StopCheck check, Restarter restarter, @Nullable Integer maxBrokerCount, Progress progress) {
   /** Stops and starts processes. */
   @FunctionalInterface
   public interface Restarter {
@@ -40,11 +41,10 @@ public record RollingRestart(
     // This also refuses unknown ids before anything is stopped.
     check.findUnsafeReasons(selectedIds);
     Predicate<Integer> isSelected = nodeId -> selectedIds.isEmpty() || selectedIds.contains(nodeId);
-    ClusterState initialState = ClusterState.readBrokers(admin);
     Set<Integer> brokerIds =
-        initialState.brokersById().keySet().stream()
-            .filter(selectedIds.isEmpty() ? initialState::isRunning : selectedIds::contains)
-            .collect(Collectors.toCollection(TreeSet::new));
+        selectIds(
+            OperationsClient.readBrokers(admin, selectedIds).values(),
+            broker -> broker.isActive() || !selectedIds.isEmpty());
     QuorumInfo quorum = StopCheck.readQuorum(admin);
     for (int voterId :
         quorum.voters().stream()
@@ -63,24 +63,24 @@ public record RollingRestart(
     }
   }
 
-  /** Restarts the brokers that run and are not in {@code restartedIds}, and names the others. */
+  /** Restarts the brokers that run and are not in {@code restartedIds}. Fails if others remain. */
   private void restartRemainingBrokers(Set<Integer> restartedIds)
       throws IOException, InterruptedException {
     while (true) {
       waitForPreferredLeaders();
-      ClusterState state = ClusterState.readBrokers(check.admin());
-      Set<Integer> remainingIds = new TreeSet<>(state.brokersById().keySet());
-      remainingIds.removeAll(restartedIds);
-      List<Integer> runningIds = remainingIds.stream().filter(state::isRunning).toList();
-      if (runningIds.isEmpty()) {
-        if (!remainingIds.isEmpty()) {
-          progress.reportStep(
-              "Brokers %s are fenced, and have not been restarted.".formatted(remainingIds));
-        }
+      Map<Integer, BrokerStatus> remaining = OperationsClient.readBrokers(check.admin(), Set.of());
+      remaining.keySet().removeAll(restartedIds);
+      if (remaining.isEmpty()) {
         return;
       }
-      restartBrokers(runningIds, Set.of());
-      restartedIds.addAll(runningIds);
+      Set<Integer> activeIds = selectIds(remaining.values(), BrokerStatus::isActive);
+      if (activeIds.isEmpty()) {
+        throw new StartupException(
+            "brokers %s are fenced, and have not been restarted: pass their ids to restart them, or decommission them. All other nodes are done"
+                .formatted(remaining.keySet()));
+      }
+      restartBrokers(activeIds, Set.of());
+      restartedIds.addAll(activeIds);
     }
   }
 
@@ -88,53 +88,28 @@ public record RollingRestart(
    * Restarts those of {@code brokerIds} that stay registered, rack by rack. A fenced broker may be
    * frozen or stopped on purpose, so it is awaited unless it is in {@code selectedIds}.
    */
-  private void restartBrokers(Collection<Integer> brokerIds, Set<Integer> selectedIds)
+  private void restartBrokers(Set<Integer> brokerIds, Set<Integer> selectedIds)
       throws IOException, InterruptedException {
     Set<Integer> pendingIds = new TreeSet<>(brokerIds);
-    ClusterState state = ClusterState.readState(check.admin());
-    while (true) {
-      pendingIds.retainAll(state.brokersById().keySet());
-      if (pendingIds.isEmpty()) {
-        return;
-      }
-      NavigableMap<String, List<Integer>> brokerIdsByRack =
-          state.brokersById().values().stream()
-              .filter(broker -> pendingIds.contains(broker.id()))
-              .filter(broker -> !broker.isFenced() || selectedIds.contains(broker.id()))
-              .collect(
-                  Collectors.groupingBy(
-                      broker -> String.valueOf(broker.rack()),
-                      TreeMap::new,
-                      Collectors.mapping(Node::id, Collectors.toList())));
-      if (brokerIdsByRack.isEmpty()) {
+    while (!pendingIds.isEmpty()) {
+      List<BrokerStatus> candidates =
+          readRegisteredBrokers(pendingIds).stream()
+              .filter(broker -> broker.isActive() || selectedIds.contains(broker.brokerId()))
+              .toList();
+      if (!candidates.isEmpty()) {
+        Set<Integer> batchIds = RestartBatches.selectBatch(candidates, maxBrokerCount);
+        pendingIds.removeAll(batchIds);
+        restartOnceSafe(batchIds);
+        waitForBrokers(batchIds);
+        progress.reportStep(
+            "%d of %d brokers are done."
+                .formatted(brokerIds.size() - pendingIds.size(), brokerIds.size()));
+      } else if (!pendingIds.isEmpty()) {
         progress.waitForNextPoll(
             "brokers %s were fenced before their restart: start or decommission them"
                 .formatted(pendingIds));
-        state = ClusterState.readState(check.admin());
-      } else {
-        Set<Integer> nextIds =
-            selectUnrelatedBrokers(state, brokerIdsByRack.firstEntry().getValue());
-        pendingIds.removeAll(nextIds);
-        restartOnceSafe(nextIds);
-        state = waitForBrokers(nextIds);
       }
     }
-  }
-
-  /** Returns the first candidate, and others that share no partition with it or each other. */
-  private Set<Integer> selectUnrelatedBrokers(ClusterState state, List<Integer> candidateIds) {
-    Set<Integer> brokerIds = new TreeSet<>();
-    Set<Integer> peerIds = new HashSet<>();
-    for (int brokerId : candidateIds) {
-      if (brokerIds.size() < maxBrokerCount && !peerIds.contains(brokerId)) {
-        brokerIds.add(brokerId);
-        state.partitions().stream()
-            .map(Partition::replicaIds)
-            .filter(replicaIds -> replicaIds.contains(brokerId))
-            .forEach(peerIds::addAll);
-      }
-    }
-    return brokerIds;
   }
 
   private void restartOnceSafe(Set<Integer> nodeIds) throws IOException, InterruptedException {
@@ -160,79 +135,73 @@ public record RollingRestart(
     }
   }
 
-  private void removeUnregisteredBrokers(Set<Integer> brokerIds, ClusterState state) {
+  /**
+   * Removes those from {@code brokerIds}, which must not be empty, that are no longer registered.
+   */
+  private Collection<BrokerStatus> readRegisteredBrokers(Set<Integer> brokerIds)
+      throws InterruptedException {
+    Map<Integer, BrokerStatus> brokers = OperationsClient.readBrokers(check.admin(), brokerIds);
     Set<Integer> unregisteredIds = new TreeSet<>(brokerIds);
-    unregisteredIds.removeAll(state.brokersById().keySet());
+    unregisteredIds.removeAll(brokers.keySet());
     if (brokerIds.removeAll(unregisteredIds)) {
       progress.reportStep("Brokers %s have been unregistered.".formatted(unregisteredIds));
     }
+    return brokers.values();
   }
 
-  private ClusterState waitForBrokers(Set<Integer> restartedIds) throws InterruptedException {
+  private void waitForBrokers(Set<Integer> restartedIds) throws InterruptedException {
     Set<Integer> brokerIds = new TreeSet<>(restartedIds);
     while (true) {
-      ClusterState state = ClusterState.readBrokers(check.admin());
-      removeUnregisteredBrokers(brokerIds, state);
-      if (brokerIds.stream().allMatch(state::isRunning)) {
-        break;
+      Collection<BrokerStatus> brokers = readRegisteredBrokers(brokerIds);
+      Set<Integer> startingIds = selectIds(brokers, broker -> !broker.isActive());
+      List<BrokerStatus> laggingBrokers =
+          brokers.stream().filter(broker -> broker.laggingPartitionCount() > 0).toList();
+      Set<Integer> laggingIds = selectIds(laggingBrokers, _ -> true);
+      if (!startingIds.isEmpty()) {
+        progress.waitForNextPoll("brokers %s are starting".formatted(startingIds));
+      } else if (laggingBrokers.isEmpty()) {
+        return;
+      } else if (laggingBrokers.stream().allMatch(BrokerStatus::refusesReplicatedBatches)) {
+        progress.reportStep("Brokers %s lack disk space to catch up.".formatted(laggingIds));
+        return;
+      } else {
+        progress.waitForNextPoll(
+            "brokers %s lag in %d partitions"
+                .formatted(
+                    laggingIds,
+                    laggingBrokers.stream().mapToInt(BrokerStatus::laggingPartitionCount).sum()));
       }
-      progress.waitForNextPoll("brokers %s are starting".formatted(brokerIds));
-    }
-    while (true) {
-      ClusterState state = ClusterState.readState(check.admin());
-      removeUnregisteredBrokers(brokerIds, state);
-      List<Integer> laggingIds =
-          state.partitions().stream()
-              .flatMap(
-                  partition ->
-                      brokerIds.stream()
-                          .filter(
-                              id ->
-                                  partition.replicaIds().contains(id)
-                                      && !partition.addedIds().contains(id)
-                                      && !partition.isrIds().contains(id)))
-              .toList();
-      if (brokerIds.stream().allMatch(state::isRunning)) {
-        if (laggingIds.isEmpty()) {
-          return state;
-        }
-        Set<Integer> awaitedIds = new TreeSet<>(laggingIds);
-        DiskUsage usage = state.readDiskUsage(check.admin(), awaitedIds);
-        if (awaitedIds.stream().allMatch(usage::refusesReplicatedBatches)) {
-          progress.reportStep("Brokers %s lack disk space to catch up.".formatted(awaitedIds));
-          return state;
-        }
-      }
-      progress.waitForNextPoll(
-          "brokers %s lag in %d partitions".formatted(brokerIds, laggingIds.size()));
     }
   }
 
   private void waitForPreferredLeaders() throws InterruptedException {
+    Set<Integer> awaitedIds = Set.of();
     while (true) {
-      ClusterState state = ClusterState.readState(check.admin());
-      List<Integer> awaitedIds =
-          state.partitions().stream()
-              .filter(
-                  partition ->
-                      !partition.hasPreferredLeader()
-                          && partition.isrIds().contains(partition.replicaIds().getFirst()))
-              .map(partition -> partition.replicaIds().getFirst())
+      List<BrokerStatus> brokers =
+          OperationsClient.readBrokers(check.admin(), awaitedIds).values().stream()
+              .filter(broker -> broker.missingLeadershipCount() > 0)
               .toList();
-      if (awaitedIds.isEmpty()) {
+      if (brokers.isEmpty()) {
         return;
       }
-      if (state
-          .readFullBrokerIds(check.admin(), new TreeSet<>(awaitedIds))
-          .containsAll(awaitedIds)) {
+      awaitedIds = selectIds(brokers, _ -> true);
+      int partitionCount = brokers.stream().mapToInt(BrokerStatus::missingLeadershipCount).sum();
+      if (brokers.stream().allMatch(BrokerStatus::refusesProducers)) {
         progress.reportStep(
             "Brokers %s lack disk space, so other replicas lead %d of their partitions."
-                .formatted(new TreeSet<>(awaitedIds), awaitedIds.size()));
+                .formatted(awaitedIds, partitionCount));
         return;
       }
       progress.waitForNextPoll(
-          "%d partitions have yet to return to their preferred leaders"
-              .formatted(awaitedIds.size()));
+          "%d partitions have yet to return to their preferred leaders".formatted(partitionCount));
     }
+  }
+
+  private static Set<Integer> selectIds(
+      Collection<BrokerStatus> brokers, Predicate<BrokerStatus> condition) {
+    return brokers.stream()
+        .filter(condition)
+        .map(BrokerStatus::brokerId)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 }

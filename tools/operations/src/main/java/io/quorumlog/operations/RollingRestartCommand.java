@@ -37,8 +37,8 @@ public final class RollingRestartCommand implements Callable<Integer> {
       names = "--parallelism",
       paramLabel = "N",
       description =
-          "The most brokers that restart together. They are in one rack and share no partition (default: ${DEFAULT-VALUE}).")
-  private int maxBrokerCount = 1;
+          "The most brokers that restart together. They are in one rack and share no partition (default: one broker of each cell).")
+  private @Nullable Integer maxBrokerCount;
 
   @Option(names = "--ignore-unreplicated", description = SafeToStopCommand.IGNORE_UNREPLICATED_HELP)
   private boolean ignoresUnreplicated;
@@ -65,7 +65,7 @@ public final class RollingRestartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (maxBrokerCount < 1) {
+    if (maxBrokerCount != null && maxBrokerCount < 1) {
       throw new StartupException("--parallelism must be at least 1, got " + maxBrokerCount);
     }
     String command = restartCommand;

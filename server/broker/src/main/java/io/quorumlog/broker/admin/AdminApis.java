@@ -6,6 +6,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
@@ -13,6 +14,7 @@ import io.quorumlog.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.AddRaftVoterRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
@@ -41,7 +43,10 @@ public final class AdminApis {
   private final FeatureHandler features;
   private final List<ApiBinding<?>> bindings = new ArrayList<>();
 
-  /** Creates the handlers. DescribeConfigs reports {@code brokerSettings} for this broker. */
+  /**
+   * Creates the handlers. DescribeConfigs reports {@code brokerSettings} for this broker, unless
+   * {@code queryHandler} takes the request.
+   */
   public AdminApis(
       NodeRuntime runtime,
       EventLoop loop,
@@ -50,7 +55,8 @@ public final class AdminApis {
       ControllerSession session,
       Replicas replicas,
       BooleanSupplier enforcesAcls,
-      List<Setting<?>> brokerSettings) {
+      List<Setting<?>> brokerSettings,
+      BiPredicate<DescribeConfigsRequestData, RequestContext> queryHandler) {
     int brokerId = settings.get(NodeSettings.NODE_ID);
     var controller = new AdminForwarder(runtime, loop, settings, view, session);
     var worker = new ResponseWorker(loop, "admin-response");
@@ -96,7 +102,15 @@ public final class AdminApis {
             0,
             2,
             (_, context) -> context.sendResponse(new ListTransactionsResponseData())),
-        ApiBinding.of(DescribeConfigsRequestData.class, 1, 4, descriptions::handleRequest),
+        ApiBinding.of(
+            DescribeConfigsRequestData.class,
+            1,
+            4,
+            (request, context) -> {
+              if (!queryHandler.test(request, context)) {
+                descriptions.handleRequest(request, context);
+              }
+            }),
         ApiBinding.of(AlterConfigsRequestData.class, 0, 2, alterations::handleReplacement),
         ApiBinding.of(
             IncrementalAlterConfigsRequestData.class, 0, 1, alterations::handleIncrementalChange),

@@ -7,7 +7,6 @@ import io.quorumlog.controllerclient.QuorumStatus;
 import io.quorumlog.controllerclient.QuorumStatus.ObserverProgress;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
-import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.TopicNames;
 import io.quorumlog.raft.QuorumDescription;
 import io.quorumlog.raft.QuorumDescription.VoterProgress;
@@ -53,11 +52,7 @@ final class DescribeQuorumHandler {
                                 Errors.REQUEST_TIMED_OUT,
                                 "No active controller answered within the timeout.")
                             : buildResponse(
-                                status,
-                                context.getApiVersion() >= DIRECTORY_ID_VERSION,
-                                context
-                                    .getClientId()
-                                    .equals(AdminRequest.ReassignPartitions.PLANNER_CLIENT_ID)))));
+                                status, context.getApiVersion() >= DIRECTORY_ID_VERSION))));
   }
 
   private static boolean asksForMetadataLog(DescribeQuorumRequestData request) {
@@ -77,7 +72,7 @@ final class DescribeQuorumHandler {
   }
 
   private static DescribeQuorumResponseData buildResponse(
-      QuorumStatus status, boolean includesDirectoryIds, boolean isOperationsClient) {
+      QuorumStatus status, boolean includesDirectoryIds) {
     QuorumDescription quorum = status.quorum();
     var partition =
         new PartitionData()
@@ -106,9 +101,6 @@ final class DescribeQuorumHandler {
         response.nodes().add(node);
       }
     }
-    if (includesDirectoryIds && isOperationsClient) {
-      quorum.witnessIds().forEach(witnessId -> response.nodes().add(describeWitness(witnessId)));
-    }
     quorum
         .nonVoters()
         .forEach(
@@ -126,20 +118,6 @@ final class DescribeQuorumHandler {
                   .setLastCaughtUpTimestamp(observer.lastCaughtUpMillis()));
     }
     return response;
-  }
-
-  /**
-   * Kafka's schema has no witnesses, and other clients take every node for a controller. {@code
-   * safe-to-stop} recognizes a witness by the name of its listener.
-   */
-  private static DescribeQuorumResponseData.Node describeWitness(int brokerId) {
-    var node = new DescribeQuorumResponseData.Node().setNodeId(brokerId);
-    node.listeners()
-        .add(
-            new DescribeQuorumResponseData.Listener()
-                .setName(NodeSettings.INTERNAL_LISTENER)
-                .setHost("witness"));
-    return node;
   }
 
   private static ReplicaState describeController(VoterProgress voter, boolean includesDirectoryId) {

@@ -102,13 +102,15 @@ final class ElectionHandler {
             worker.sendSizedResponse(context, results.size(), () -> createResponse(results)));
   }
 
+  /** {@code decommission} and {@code remove-node} may have seen an outdated list of replicas. */
   void handleUnregistration(UnregisterBrokerRequestData request, RequestContext context) {
+    List<Integer> brokerIds = List.of(request.brokerId());
     Translation<Integer, Integer> translation =
-        new Translation<>(
-            List.of(request.brokerId()),
-            this::checkRegistered,
-            _ -> 0,
-            AdminRequest.UnregisterBrokers::new);
+        context.getClientId().equals(AdminRequest.ReassignPartitions.PLANNER_CLIENT_ID)
+            ? new Translation<>(
+                brokerIds, brokerId -> brokerId, _ -> 0, AdminRequest.UnregisterEmptyBrokers::new)
+            : new Translation<>(
+                brokerIds, this::checkRegistered, _ -> 0, AdminRequest.UnregisterBrokers::new);
     controller.resolveAndForwardItems(
         context,
         translation,

@@ -101,7 +101,8 @@ final class AdminApisFixture {
                 createSession(),
                 replicas,
                 () -> SecuritySettings.enforcesAcls(settings),
-                List.of(NodeSettings.NODE_ID, AdminSettings.AUTO_CREATE_TOPICS))
+                List.of(NodeSettings.NODE_ID, AdminSettings.AUTO_CREATE_TOPICS),
+                (_, _) -> false)
             .getApiBindings();
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
       var endpoint = new Endpoint("broker" + brokerId, 9092);

@@ -78,6 +78,17 @@ final class ElectionAdministration {
     return new Decision<>(records, TopicResult.SUCCESS);
   }
 
+  /** A success allows the deletion of the broker's data, because no replica can be added to it. */
+  static Decision<TopicResult> unregisterEmptyBroker(ClusterImage image, int brokerId) {
+    int replicaCount = image.listPartitionsOfBroker(brokerId).size();
+    if (replicaCount > 0) {
+      throw Errors.INVALID_REQUEST.exception(
+          "Broker %d still has %d replicas: start it, and move them with 'quorumlog decommission'."
+              .formatted(brokerId, replicaCount));
+    }
+    return unregisterBroker(image, brokerId);
+  }
+
   private static List<MetadataRecord> electPreferredReplica(
       ClusterImage image, PartitionId partitionId, PartitionState state) {
     int preferredId = state.replicas()[0];

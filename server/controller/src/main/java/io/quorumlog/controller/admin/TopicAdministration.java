@@ -149,6 +149,11 @@ public final class TopicAdministration implements AdminOperations {
                   brokerIds,
                   brokerId -> brokerId,
                   brokerId -> ElectionAdministration.unregisterBroker(image, brokerId));
+          case AdminRequest.UnregisterEmptyBrokers(List<Integer> brokerIds) ->
+              decideEach(
+                  brokerIds,
+                  brokerId -> brokerId,
+                  brokerId -> ElectionAdministration.unregisterEmptyBroker(image, brokerId));
           case DeleteTopics(List<UUID> topicIds) ->
               decideEach(topicIds, topicId -> topicId, topicId -> deleteTopic(image, topicId));
         };

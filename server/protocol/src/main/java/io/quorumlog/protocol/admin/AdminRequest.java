@@ -50,6 +50,12 @@ public sealed interface AdminRequest {
   record UnregisterBrokers(List<Integer> brokerIds) implements AdminRequest {}
 
   /**
+   * Like {@link UnregisterBrokers}, but fails for a broker that has a replica, registered or not.
+   */
+  @WireTag(60)
+  record UnregisterEmptyBrokers(List<Integer> brokerIds) implements AdminRequest {}
+
+  /**
    * Starts, redirects or cancels reassignments.
    *
    * @param pinsTopics whether an operator chose the replicas, so that the balancer must keep them

@@ -148,6 +148,17 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   }
 
   @Override
+  public boolean canVote() {
+    return !witness.hasLostData();
+  }
+
+  @Override
+  public void rewriteWitnessState(Runnable callback) {
+    log.rewriteState();
+    log.runAfterStateSync(callback);
+  }
+
+  @Override
   public void prioritizeFetch() {
     sendMessage(fetcher.getSelector().getSourceId(), new FetchMessage.PrioritizeFetch());
   }

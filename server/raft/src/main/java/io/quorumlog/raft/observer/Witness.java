@@ -59,7 +59,7 @@ final class Witness {
         getEpoch(), log.getSyncedState().witnessedPosition(), hasLostData());
   }
 
-  private boolean hasLostData() {
+  boolean hasLostData() {
     return !log.getState().isWitness() || mayBeCopy.getAsBoolean();
   }
 

@@ -171,6 +171,11 @@ public final class QuorumMember {
         || genesisGuard.isWaitingForFirstBroker();
   }
 
+  public void rewriteState(Runnable callback) {
+    log.rewriteState();
+    log.runAfterStateSync(callback);
+  }
+
   /** A leader stays until its successor is elected, which may need its vote. */
   public void shutDown(Runnable callback) {
     election.handleEvent(new ElectionEvent.ShutdownStarted());

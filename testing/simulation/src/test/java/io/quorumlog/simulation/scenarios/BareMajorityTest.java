@@ -198,7 +198,60 @@ class BareMajorityTest {
     waitForElection(scenario);
   }
 
-  /** {@code safe-to-stop} counts every unfenced broker as a witness and as in sync. */
+  @Test
+  void refusesStopBesideIdleIsrMemberWhoseDiskHangs() {
+    Scenario scenario = createScenario(3, 6, 3);
+    scenario.cluster.createPartition("payments", List.of(4, 5, 6));
+    scenario.runForMillis(15_000);
+    assertThat(StopChecks.findUnsafeReasons(scenario, 1, 4)).isEmpty();
+    scenario.getDisk(6).setStalled(true);
+
+    assertThat(StopChecks.findUnsafeReasons(scenario, 1, 4))
+        .anyMatch(reason -> reason.contains("payments-0] would depend on brokers [6]"));
+  }
+
+  @Test
+  void refusesStopOfControllerBesideIdleControllerWhoseDiskHangs() {
+    Scenario scenario = createScenario(3, 3, 3);
+    scenario.runForMillis(15_000);
+    int activeId = scenario.waitForActiveController().getId();
+    ClusterNode standby =
+        scenario.cluster.getControllers().stream()
+            .filter(node -> node.getId() != activeId)
+            .findFirst()
+            .orElseThrow();
+    assertThat(StopChecks.findUnsafeReasons(scenario, 1, activeId)).isEmpty();
+    standby.getMachine().getDisk().setStalled(true);
+
+    assertThat(StopChecks.findUnsafeReasons(scenario, 1, activeId))
+        .singleElement()
+        .asString()
+        .contains("would lose their majority");
+    assertThat(StopChecks.findUnsafeReasons(scenario, 1, standby.getId())).isEmpty();
+  }
+
+  @Test
+  void refusesStopOfControllerBesideWitnessesThatCannotStoreVote() throws IOException {
+    Scenario scenario = restartWithUnpaddedStatesOnFullDisks(3);
+    int controllerId = scenario.waitForActiveController().getId();
+
+    assertThat(StopChecks.findUnsafeReasons(scenario, 1, controllerId))
+        .singleElement()
+        .asString()
+        .contains("only [] would be up and able to store a vote");
+  }
+
+  @Test
+  void approvesStopOfControllerBesideFullWitnessesThatCanStoreVote() {
+    Scenario scenario = createScenario(3, 3, 3);
+    scenario.runForMillis(5000);
+    List.of(1, 2, 3).forEach(brokerId -> scenario.getDisk(brokerId).setFull(true));
+
+    assertThat(
+            StopChecks.findUnsafeReasons(scenario, 1, scenario.waitForActiveController().getId()))
+        .isEmpty();
+  }
+
   @Test
   @ExpectedToFail("only a stalled WAL sync, or a write that blocks new metadata, fences a broker")
   void fencesIdleBrokerWhoseDiskHangs() {

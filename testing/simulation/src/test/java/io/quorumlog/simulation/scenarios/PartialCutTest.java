@@ -217,7 +217,18 @@ class PartialCutTest {
     assertThat(scenario.getState().leaderId()).isEqualTo(3);
   }
 
-  /** All replicas are unfenced and in sync, so safe-to-stop approves the stop of broker 2. */
+  @Test
+  void refusesStopOfOnlyReplicaThatReachesControllers() {
+    var partition = scenario.cluster.createPartition("payments", List.of(1, 8, 2));
+    scenario.runForMillis(1000);
+    assertThat(StopChecks.findUnsafeReasons(scenario, 3, 2)).isEmpty();
+    cutHalfOfBrokersFromControllers(Cut.DROP);
+    waitUntilWritable(partition, Duration.ofSeconds(1));
+
+    assertThat(StopChecks.findUnsafeReasons(scenario, 3, 2))
+        .anyMatch(reason -> reason.contains("[payments-0] would depend on brokers [1, 8]"));
+  }
+
   @Test
   @ExpectedToFail("neither remaining replica can learn of the smaller ISR")
   void staysWritableAfterStopOfOnlyReplicaThatReachesControllers() {

@@ -137,8 +137,12 @@ class SecuredLaunchTest {
     PropertiesFiles.writeValues(clientFile, operatorConfig);
     String configOption = "--command-config=" + clientFile;
 
-    Commands.runQuorumlog("safe-to-stop", directoryOption, configOption, "--ignore-unreplicated", 1)
-        .assertFailsWith("payroll", "lacks an ACL");
+    Commands.Result stopCheck =
+        Commands.runQuorumlog("safe-to-stop", directoryOption, configOption, 1);
+    assertThat(stopCheck.exitStatus()).isEqualTo(1);
+    assertThat(stopCheck.output())
+        .contains("(hidden topic", "need all their replicas")
+        .doesNotContain("payroll");
     Commands.runQuorumlog("decommission", directoryOption, configOption, 1)
         .assertFailsWith("payroll", "lacks an ACL");
     Commands.runQuorumlog("recover", directoryOption, configOption, "--dry-run")

@@ -1,15 +1,15 @@
-package io.quorumlog.operations;
+package io.quorumlog.common;
 
 import java.util.Collection;
 import java.util.stream.Collectors;
 
 /** Keeps messages about thousands of partitions or brokers short. */
-final class Lists {
+public final class Lists {
   private static final int MAX_ELEMENT_COUNT = 5;
 
   private Lists() {}
 
-  static String abbreviateList(Collection<?> elements) {
+  public static String abbreviateList(Collection<?> elements) {
     String start =
         elements.stream()
             .limit(MAX_ELEMENT_COUNT)

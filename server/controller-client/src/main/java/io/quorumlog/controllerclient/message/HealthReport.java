@@ -1,0 +1,31 @@
+package io.quorumlog.controllerclient.message;
+
+import io.quorumlog.common.wire.WireCodec;
+
+/**
+ * A node's answer on a {@code NODE_HEALTH} connection.
+ *
+ * @param brokerEpoch 0 for a controller
+ * @param refusesProducers whether it lacks the disk space to accept writes as a leader
+ * @param refusesReplicatedBatches whether it would leave an ISR at the next write, for lack of
+ *     space
+ * @param canVote whether its vote as a witness counts
+ */
+public record HealthReport(
+    long brokerEpoch, boolean refusesProducers, boolean refusesReplicatedBatches, boolean canVote) {
+  public static final WireCodec<HealthReport> CODEC = WireCodec.forType(HealthReport.class);
+
+  public static HealthReport createForController() {
+    return new HealthReport(0, false, false, false);
+  }
+
+  /**
+   * The only request of a connection.
+   *
+   * @param requiresSync whether the node may answer only after it has synced a write to its disk. A
+   *     broker must also obtain current metadata from the active controller
+   */
+  public record Request(boolean requiresSync) {
+    public static final WireCodec<Request> CODEC = WireCodec.forType(Request.class);
+  }
+}

@@ -1,0 +1,30 @@
+package io.quorumlog.controller;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.controllerclient.message.HealthReport;
+import io.quorumlog.raft.Voter;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+
+/** Answers a broker's request for a {@link HealthReport}. */
+record ControllerHealthService(Voter voter) {
+  ConnectionHandler acceptConnection(Connection connection) {
+    return new ConnectionHandler() {
+      @Override
+      public void handleFrame(ByteBuf frame) {
+        if (HealthReport.Request.CODEC.decodeFully(frame).requiresSync()) {
+          voter.rewriteState(() -> sendReport(connection));
+        } else {
+          sendReport(connection);
+        }
+      }
+
+      @Override
+      public void handleClose(CloseReason reason) {}
+    };
+  }
+
+  private void sendReport(Connection connection) {
+    connection.sendMessage(HealthReport.CODEC, HealthReport.createForController());
+  }
+}
