@@ -1,4 +1,4 @@
-# Partly open: a copy of a compacted log answers an old retry with a sequence error
+# A copy of a compacted log answered an old retry with a sequence error
 
 **Found by:** a model-run test of reported bugs.
 
@@ -8,10 +8,12 @@ Nothing is stored twice, and no stock client sends such a retry.
 **Cause:** The copy sees only the batches that compaction has kept. It cannot tell a compacted sequence from one that was never stored, because the
 producer continued after a gap.
 
-**Fix:** A header without records now carries its producer's first stored sequence in its unused base timestamp (`FirstSequenceField`). That covers the headers that compaction has emptied.
+**Fix:** From feature level 6 on, a copy gets a [state snapshot](../state-snapshots.md).
+
+**The first fix, which level 5 keeps:** A header without records now carries its producer's first stored sequence in its unused base timestamp (`FirstSequenceField`). That covers the headers that compaction has emptied.
 It also covers those that a leader sends for batches below its start offset, where a copy had the same defect.
 
-Still open: a producer with no emptied header, because its last five batches have kept records. Kafka gives the sequence error for every retry of that age.
+It misses a producer with no emptied header, because its last five batches have kept records. Kafka gives the sequence error for every retry of that age.
 
 | Further option | Why not |
 |---|---|
@@ -22,4 +24,4 @@ Still open: a producer with no emptied header, because its last five batches hav
 
 **Cost:** Consumers get a negative base timestamp in emptied batches.
 
-**Test:** The four `copyOf` cases of `ProducerSpillTest`. `copyOfCompactedLogRecognizesOldRetryIfTheLastFiveBatchesKeepTheirRecords` is expected to fail.
+**Test:** The four `copyOf` cases of `ProducerSpillTest`. `copyOfCompactedLogRecognizesOldRetryIfTheLastFiveBatchesKeepTheirRecords` was an expected failure until the snapshot.

@@ -11,7 +11,8 @@ A rebuild that waited for the restore instead would refuse idempotent batches un
 
 **Cost.** A second rebuild, during which the partition refuses the idempotent batches that it cannot classify.
 
-**Limits.** A retry that arrives between the first rebuild and the restore is still stored, so the restore makes it a duplicate.
+**Second fix.** A retry between the first rebuild and the restore was still stored. A checkpoint now copies each skipped batch's producer state into `SkippedData`, where a rebuild finds it.
+Feature level 5 has no such field. There the rebuild waits for the restore or the deletion, as it does at a bad sector of a segment.
 
 **Test.** `ProducerSpillTest`: `rebuildsProducersAgainAfterSkippedBatchIsRestored` and `restoreKeepsProducersThatWereRebuiltBeforeBatchWasSkipped`.
-`acceptsNoRetryOfSkippedBatchBeforeItIsRestored` is expected to fail.
+`acceptsNoRetryOfSkippedBatchBeforeItIsRestored` and `rebuildWaitsForRestoreOfSkippedBatchAtLevel5` cover the second fix.

@@ -33,6 +33,9 @@ public final class FeatureLevels {
   /** The lowest level whose metadata records the brokers on which a deposed leader may run. */
   public static final int RECORDS_HANDOVERS = 6;
 
+  /** The lowest level at which a log stores a state snapshot as of an offset above its start. */
+  public static final int STORES_STATE_SNAPSHOTS = 6;
+
   /**
    * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
    * first active controller raises such a cluster to this level.

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The write side of one partition's log, which only its replica uses. A mutation is all or nothing.
@@ -103,8 +102,8 @@ public interface PartitionLog extends ReadableLog {
   boolean hasUnreadableRange();
 
   /**
-   * Returns whether both copies of some producer state are damaged. Until that is repaired, batches
-   * that the remaining state cannot classify are refused.
+   * Returns whether both copies of some producer state are damaged, or a snapshot was abandoned.
+   * Until that is repaired, batches that the remaining state cannot classify are refused.
    */
   boolean hasLostProducers();
 
@@ -145,16 +144,38 @@ public interface PartitionLog extends ReadableLog {
   void requestProducerRebuild(boolean skipsUnreadableBatches);
 
   /**
-   * Encodes the headers of the latest producers' recent batches that end at or below {@code
-   * endOffset}. The callback may run at once. It gets null after an I/O error that is not damage.
+   * Captures the state as of the high watermark, or of {@code minOffset} or the last received
+   * snapshot if those are later. The caller closes the result.
    */
-  void encodeProducerBatches(long endOffset, Consumer<byte @Nullable []> callback);
+  StateSnapshot openSnapshot(long minOffset);
 
   /**
-   * Adds a result of {@link #encodeProducerBatches} to the producer state, so that a log that was
-   * copied after those batches were deleted still recognizes their retries.
+   * Returns whether the state is not that of the log's end offset: a snapshot is missing or
+   * incomplete, or the log has not reached its offset. That is durable.
    */
-  void restoreProducerBatches(ByteBuf headers);
+  boolean needsSnapshot();
+
+  /**
+   * Returns whether {@code batches} skip offsets whose state the log would lack after the append.
+   */
+  boolean needsSnapshotBefore(ByteBuf batches);
+
+  /**
+   * Discards the producer state for that of a {@link StateSnapshot} with {@code offset}, which is
+   * at least the end offset. Batches that end at or below it will change no state.
+   */
+  void startSnapshot(long offset);
+
+  /**
+   * Adds the next chunk of that snapshot, and returns whether it was the last. Batches may follow
+   * then.
+   */
+  boolean addSnapshotChunk(byte[] chunk);
+
+  /**
+   * Turns {@link #needsSnapshot} into {@link #hasLostProducers}, for a log that must lead as it is.
+   */
+  void abandonSnapshot();
 
   /**
    * Checks the header of a batch from an idempotent producer against that producer's last five

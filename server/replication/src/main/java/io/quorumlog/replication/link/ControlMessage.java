@@ -54,6 +54,7 @@ public sealed interface ControlMessage {
    *
    * @param unreadable whether its log must be copied again
    * @param damaged whether its log is unreadable or has lost its tail, so that it cannot be elected
+   * @param needsSnapshot whether it takes no batches without a state snapshot
    */
   @WireTag(2)
   record Position(
@@ -64,7 +65,8 @@ public sealed interface ControlMessage {
       long highWatermark,
       int caughtUpEpoch,
       boolean unreadable,
-      boolean damaged)
+      boolean damaged,
+      boolean needsSnapshot)
       implements ControlMessage {}
 
   /**
@@ -80,6 +82,8 @@ public sealed interface ControlMessage {
    *     epoch
    * @param startOffset the leader's start offset
    * @param matchOffset up to where a common leader epoch proves that the logs are equal, or 0
+   * @param snapshotOffset that of the state snapshot which precedes the batches, or {@link
+   *     #NO_SNAPSHOT}
    */
   @WireTag(4)
   record Start(
@@ -88,8 +92,33 @@ public sealed interface ControlMessage {
       Prefix prefix,
       long caughtUpOffset,
       long startOffset,
-      long matchOffset)
-      implements ControlMessage {}
+      long matchOffset,
+      long snapshotOffset)
+      implements ControlMessage {
+    public static final long NO_SNAPSHOT = -1;
+
+    public Start(
+        long sessionId,
+        long offset,
+        Prefix prefix,
+        long caughtUpOffset,
+        long startOffset,
+        long matchOffset) {
+      this(sessionId, offset, prefix, caughtUpOffset, startOffset, matchOffset, NO_SNAPSHOT);
+    }
+
+    /** The follower has not caught up while its state is ahead of its log. */
+    public Start withSnapshot(long newSnapshotOffset) {
+      return new Start(
+          sessionId,
+          offset,
+          prefix,
+          Math.max(caughtUpOffset, newSnapshotOffset),
+          startOffset,
+          matchOffset,
+          newSnapshotOffset);
+    }
+  }
 
   /**
    * From a follower: it ignores the session's entries in frames after {@code acceptedSequence}. It
@@ -114,19 +143,14 @@ public sealed interface ControlMessage {
   @WireTag(7)
   record Clock(long wallClockMillis) implements ControlMessage {}
 
-  /**
-   * From a leader, after a {@link Start} of an empty log: the headers of the producers' recent
-   * batches below its offset.
-   */
+  /** From a leader: one chunk of the state snapshot of a {@link Start}. Entries follow the last. */
   @WireTag(11)
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record ProducerBatches(long sessionId, byte[] headers) implements ControlMessage {}
+  record SnapshotData(long sessionId, byte[] chunk) implements ControlMessage {}
 
-  /**
-   * From a follower: frees {@code sizeBytes} of headers in the {@link ProducerTransfers} window.
-   */
+  /** From a follower: frees {@code sizeBytes} of chunks in the {@link SnapshotTransfers} window. */
   @WireTag(22)
-  record ProducerBatchesAck(int sizeBytes) implements ControlMessage {}
+  record SnapshotAck(int sizeBytes) implements ControlMessage {}
 
   /** From any replica, outside a session: asks for batches that it cannot read. */
   @WireTag(12)

@@ -52,7 +52,7 @@ public final class PeerLink {
   private final long peerBrokerEpoch;
   private final PushStream pushStream;
   private final ReceiveStream receiveStream;
-  private final ProducerTransfers producerTransfers;
+  private final SnapshotTransfers snapshotTransfers;
 
   private final AckQueue acks;
 
@@ -90,7 +90,7 @@ public final class PeerLink {
     this.acks = new AckQueue(environment.store(), scheduler);
     this.pushStream = new PushStream(environment, this);
     this.receiveStream = new ReceiveStream(environment.runtime(), listener, this);
-    this.producerTransfers = new ProducerTransfers(environment, this);
+    this.snapshotTransfers = new SnapshotTransfers(environment, this);
 
     this.lastSendNanos = environment.clock().getNanos();
   }
@@ -116,8 +116,8 @@ public final class PeerLink {
     return receiveStream;
   }
 
-  public ProducerTransfers getProducerTransfers() {
-    return producerTransfers;
+  public SnapshotTransfers getSnapshotTransfers() {
+    return snapshotTransfers;
   }
 
   /** Returns the sequence of the last frame whose entries have all been handled. */
@@ -200,7 +200,7 @@ public final class PeerLink {
   public void handleSync() {
     hasUnreportedProgress |= !acks.isEmpty();
     sendAckIfSynced();
-    producerTransfers.sendAckIfAccepting();
+    snapshotTransfers.sendAckIfAccepting();
     if (backlogChannel != null) {
       backlogChannel.handleSync();
     }
@@ -250,7 +250,7 @@ public final class PeerLink {
    * due.
    */
   public void checkTimeouts() {
-    producerTransfers.sendAckIfAccepting();
+    snapshotTransfers.sendAckIfAccepting();
     // The interval is rounded to the nearest run of the monitor.
     long keepAliveNanos =
         peer.getHealth().getKeepAliveIntervalNanos()
@@ -280,11 +280,11 @@ public final class PeerLink {
       case ControlMessage.Probe probe -> receiveStream.handleProbe(probe);
       case ControlMessage.Start start -> receiveStream.handleStart(start);
       case ControlMessage.Clock clock -> listener.handleClock(peer, clock);
-      case ControlMessage.ProducerBatches batches -> {
-        receiveStream.handleProducerBatches(batches);
-        producerTransfers.recordReceipt(batches);
+      case ControlMessage.SnapshotData data -> {
+        receiveStream.handleSnapshotData(data);
+        snapshotTransfers.recordReceipt(data);
       }
-      case ControlMessage.ProducerBatchesAck ack -> producerTransfers.handleAck(ack);
+      case ControlMessage.SnapshotAck ack -> snapshotTransfers.handleAck(ack);
       case ControlMessage.ReadRange request -> listener.handleReadRange(this, request);
       case ControlMessage.RangeData data -> listener.handleRangeData(peer, data);
       case ControlMessage.CompactionQuery query -> listener.handleCompactionQuery(this, query);

@@ -9,7 +9,7 @@ public interface ReceiveSession {
 
   void handleStart(ControlMessage.Start start);
 
-  void handleProducerBatches(ControlMessage.ProducerBatches batches);
+  void handleSnapshotData(ControlMessage.SnapshotData data);
 
   void handleEntry(AppendEntry entry);
 

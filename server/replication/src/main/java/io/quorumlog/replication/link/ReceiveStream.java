@@ -74,10 +74,10 @@ public final class ReceiveStream {
     }
   }
 
-  void handleProducerBatches(ControlMessage.ProducerBatches batches) {
-    ReceiveSession session = sessionsById.get(batches.sessionId());
+  void handleSnapshotData(ControlMessage.SnapshotData data) {
+    ReceiveSession session = sessionsById.get(data.sessionId());
     if (session != null) {
-      session.handleProducerBatches(batches);
+      session.handleSnapshotData(data);
     }
   }
 

@@ -243,7 +243,7 @@ public final class ReplicaManager implements Replicas {
         log.getStartOffset(),
         log.getHighWatermark(),
         log.getEndOffset(),
-        log.hasLostTail() || log.hasUnreadableRange(),
+        log.hasLostTail() || log.hasUnreadableRange() || log.needsSnapshot(),
         replica != null && replica.hasUnreadableTail(),
         replica != null && replica.isHighWatermarkCurrent(),
         lifecycle.hasDiscardedMetadata(),

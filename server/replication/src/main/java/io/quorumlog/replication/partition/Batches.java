@@ -44,7 +44,7 @@ final class Batches {
       return "fromOffset=%d differs from endOffset=%d".formatted(entry.fromOffset, nextOffset);
     }
     // Records can be deleted up to the middle of a batch, which then begins before an empty log.
-    long lowestBaseOffset = log.getLastEpoch() == ReadableLog.NO_EPOCH ? 0 : nextOffset;
+    long lowestBaseOffset = log.getStartOffset() == nextOffset ? 0 : nextOffset;
     int lastEpoch = Math.max(0, log.getLastEpoch());
     int batchIndex = batches.readerIndex();
     while (batchIndex < batches.writerIndex()) {

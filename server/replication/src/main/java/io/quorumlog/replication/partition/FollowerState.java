@@ -1,6 +1,5 @@
 package io.quorumlog.replication.partition;
 
-import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -24,6 +23,9 @@ final class FollowerState implements ReceiveSession {
 
   /** Whether the log is a prefix of the leader's. Nothing is appended before. */
   private boolean started;
+
+  /** Whether the log takes the snapshot of this session, and lacks chunks of it. */
+  private boolean isReceivingSnapshot;
 
   /** The end offset at which the caught-up epoch is due, or {@link Long#MAX_VALUE} if it is not. */
   private long caughtUpOffset = Long.MAX_VALUE;
@@ -82,9 +84,12 @@ final class FollowerState implements ReceiveSession {
   public void handleStart(ControlMessage.Start start) {
     long offset = start.offset();
     boolean matching = start.prefix() == ControlMessage.Prefix.MATCHING;
+    boolean hasSnapshot = start.snapshotOffset() != ControlMessage.Start.NO_SNAPSHOT;
     if (started
         || offset < 0
         || offset > start.caughtUpOffset()
+        || (hasSnapshot
+            && (start.snapshotOffset() < offset || start.snapshotOffset() > start.caughtUpOffset()))
         || (matching && offset > log.getEndOffset())) {
       throw new MalformedMessageException(
           "unexpected %s with started=%b, endOffset=%d"
@@ -143,6 +148,16 @@ final class FollowerState implements ReceiveSession {
       divergedRecords.recordReconciliation(replica.getPartitionId(), leaderEpoch);
     }
     replica.markReconciled();
+    // A log that reaches the snapshot keeps its own state, because it may be electable.
+    isReceivingSnapshot =
+        hasSnapshot && (log.needsSnapshot() || log.getEndOffset() < start.snapshotOffset());
+    if (isReceivingSnapshot) {
+      log.startSnapshot(start.snapshotOffset());
+    } else if (log.needsSnapshot()) {
+      // The position of the next session requests it.
+      replica.stopFollowing(false);
+      return;
+    }
     started = true;
     caughtUpOffset = start.caughtUpOffset();
   }
@@ -175,8 +190,10 @@ final class FollowerState implements ReceiveSession {
   }
 
   @Override
-  public void handleProducerBatches(ControlMessage.ProducerBatches batches) {
-    log.restoreProducerBatches(Unpooled.wrappedBuffer(batches.headers()));
+  public void handleSnapshotData(ControlMessage.SnapshotData data) {
+    if (isReceivingSnapshot && log.addSnapshotChunk(data.chunk())) {
+      isReceivingSnapshot = false;
+    }
   }
 
   @Override
@@ -190,7 +207,10 @@ final class FollowerState implements ReceiveSession {
       // It follows a direct start that this log does not contain.
       return;
     }
-    String defect = Batches.findDefect(entry, log, leaderEpoch);
+    String defect =
+        isReceivingSnapshot
+            ? "an entry precedes the last chunk of the snapshot"
+            : Batches.findDefect(entry, log, leaderEpoch);
     if (defect != null) {
       replica.refuseLeader(defect);
       return;
@@ -214,6 +234,12 @@ final class FollowerState implements ReceiveSession {
     if (!adoptTombstoneHorizon(entry.tombstoneHorizon)) {
       environment.runtime().countEvent("replication.missed_tombstones");
       discardLog(entry.startOffset);
+      return;
+    }
+    if (log.needsSnapshotBefore(entry.batches)) {
+      environment.runtime().countEvent("replication.snapshot_requested");
+      log.startSnapshot(log.getEndOffset());
+      replica.stopFollowing(false);
       return;
     }
     if (entry.batches.isReadable()) {

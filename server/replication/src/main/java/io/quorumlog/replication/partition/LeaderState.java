@@ -91,7 +91,7 @@ public final class LeaderState implements PartitionLeader {
                   log.getCaughtUpEpoch(),
                   log.getLastEpoch()));
     }
-    if (log.hasLostTail()
+    if ((log.hasLostTail() || log.needsSnapshot())
         && !followsLeaderlessEpoch
         && !services.divergedRecords().isUncleanEpoch(getPartitionId(), leaderEpoch)) {
       LOG.warn(
@@ -100,6 +100,10 @@ public final class LeaderState implements PartitionLeader {
           leaderEpoch);
       environment.runtime().countEvent("replication.incomplete_leader");
     } else {
+      if (log.needsSnapshot()) {
+        environment.runtime().countEvent("replication.snapshot_abandoned");
+        log.abandonSnapshot();
+      }
       mode = Mode.SERVING;
       takeoverOffset = log.getEndOffset();
       adoptCommitBound();

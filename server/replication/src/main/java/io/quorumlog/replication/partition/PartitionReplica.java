@@ -319,6 +319,10 @@ public final class PartitionReplica implements Replica {
       // election.
       log.setCaughtUpEpoch(caughtUpEpoch);
     }
+    if (startOffset > 0) {
+      // The state of the earlier batches is missing until a leader sends it.
+      log.startSnapshot(startOffset);
+    }
     environment.runtime().countEvent("replication.log_reset");
     listeners.notifyListeners(Listener::handleRoleChange, this);
   }

@@ -10,10 +10,12 @@ import io.quorumlog.replication.catchup.CatchUpSession;
 import io.quorumlog.replication.link.AppendEntry;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.PeerLink;
-import io.quorumlog.replication.link.ProducerTransfers;
 import io.quorumlog.replication.link.SendSession;
+import io.quorumlog.replication.link.SnapshotTransfers;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.StateSnapshot;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * connection, and it switches only when nothing is in flight. Only live acknowledgements count as
  * progress, because only they are ordered with the follower's {@link ControlMessage.Close}.
  */
-final class PushSession implements SendSession, CatchUpSession {
+final class PushSession implements SendSession, CatchUpSession, SnapshotTransfers.Source {
   private enum State {
     /** Waits for the follower's first answer. After a direct start, it already sends entries. */
     OPENING,
@@ -31,8 +33,10 @@ final class PushSession implements SendSession, CatchUpSession {
     AWAITING_REPAIR,
     /** Reads the leader's whole log before the follower discards its own. */
     VERIFYING,
-    /** Waits for a permit, and reads the producers whose batches the follower will not receive. */
-    READING_PRODUCERS,
+    /**
+     * Waits for its turn, and sends the state of the batches that the follower will not receive.
+     */
+    SENDING_SNAPSHOT,
     CATCHING_UP,
     LIVE,
     /** The follower knows a later epoch. It still acknowledges the frames that it accepted. */
@@ -59,6 +63,12 @@ final class PushSession implements SendSession, CatchUpSession {
 
   /** The {@link ControlMessage.Start#matchOffset} of a follower that awaits its repair. */
   private long repairMatchOffset;
+
+  /** The start that is sent with the first chunk of a snapshot. */
+  private ControlMessage.@Nullable Start snapshotStart;
+
+  /** Whether the leader was damaged when it chose {@link #snapshotStart}. */
+  private boolean wasLeaderDamaged;
 
   private long caughtUpOffset = Long.MAX_VALUE;
   private long acceptedSequence = Long.MAX_VALUE;
@@ -242,7 +252,7 @@ final class PushSession implements SendSession, CatchUpSession {
         && (leader.isDamaged() || !follower.isLeaderLogVerified())) {
       verifyLog(follower::handleLeaderLogVerified);
     } else {
-      startSending(start, position.leaderEpoch() == ReadableLog.NO_EPOCH);
+      startSending(start, position.needsSnapshot());
     }
   }
 
@@ -263,7 +273,7 @@ final class PushSession implements SendSession, CatchUpSession {
                     log.getEndOffset(),
                     log.getStartOffset(),
                     repairMatchOffset),
-                true));
+                /* isSnapshotRequested= */ false));
   }
 
   /**
@@ -292,6 +302,7 @@ final class PushSession implements SendSession, CatchUpSession {
   public void handleClose(ControlMessage.Close close) {
     if (close.knownEpoch() > leader.getLeaderEpoch()) {
       finishOpening();
+      cancelSnapshot();
       state = State.FENCED;
       acceptedSequence = close.acceptedSequence();
 
@@ -392,6 +403,7 @@ final class PushSession implements SendSession, CatchUpSession {
     if (finishOpening()) {
       link.sendControl(new ControlMessage.Cancel(leader.getPartitionId()));
     }
+    cancelSnapshot();
     state = State.CLOSED;
     link.getPushStream().removeSession(this);
   }
@@ -401,47 +413,59 @@ final class PushSession implements SendSession, CatchUpSession {
     return state == State.OPENING && link.getPushStream().finishOpen(this);
   }
 
-  private void startSending(ControlMessage.Start start, boolean isLogEmpty) {
-    if (start.offset() == 0 || (!isLogEmpty && start.prefix() == ControlMessage.Prefix.MATCHING)) {
-      sendStart(start);
-      return;
-    }
-    state = State.READING_PRODUCERS;
-    boolean wasDamaged = leader.isDamaged();
-    link.getProducerTransfers()
-        .requestPermit(
-            permit -> {
-              if (!isReadingProducers()) {
-                permit.release();
-                return;
-              }
-              leader
-                  .getLog()
-                  .encodeProducerBatches(
-                      start.offset(), headers -> sendProducers(start, headers, permit, wasDamaged));
-            });
-  }
-
-  private void sendProducers(
-      ControlMessage.Start start,
-      byte @Nullable [] headers,
-      ProducerTransfers.Permit permit,
-      boolean wasDamaged) {
-    if (!isReadingProducers()) {
-      permit.release();
-    } else if (headers == null || (leader.isDamaged() && !wasDamaged)) {
-      // The follower must not start without the producers, nor discard its log on the strength of
-      // an outdated verification.
-      permit.release();
-      abort();
+  /**
+   * A follower that meets a gap which is not predicted here requests a snapshot in its next
+   * session.
+   */
+  private void startSending(ControlMessage.Start start, boolean isSnapshotRequested) {
+    if (isSnapshotRequested
+        || (start.offset() > 0 && start.prefix() != ControlMessage.Prefix.MATCHING)
+        || start.offset() < leader.getLog().getCompactedOffset()) {
+      state = State.SENDING_SNAPSHOT;
+      snapshotStart = start;
+      wasLeaderDamaged = leader.isDamaged();
+      link.getSnapshotTransfers().enqueueTransfer(this);
     } else {
       sendStart(start);
-      permit.sendHeaders(id, headers);
+      startEntries();
     }
   }
 
-  private boolean isReadingProducers() {
-    return state == State.READING_PRODUCERS && leader.isReplicating();
+  @Override
+  public @Nullable StateSnapshot openSnapshot() {
+    return leader.isReplicating()
+        ? leader.getLog().openSnapshot(Objects.requireNonNull(snapshotStart).offset())
+        : null;
+  }
+
+  @Override
+  public boolean announceSnapshot(long offset) {
+    ControlMessage.Start start = Objects.requireNonNull(snapshotStart);
+    if (!leader.isReplicating()) {
+      return false;
+    }
+    if (leader.isDamaged() && !wasLeaderDamaged) {
+      // The follower must not discard its log on the strength of an outdated verification.
+      abort();
+      return false;
+    }
+    sentOffset = start.offset();
+    if (reopenIfBehindLogStart()) {
+      return false;
+    }
+    sendStart(start.withSnapshot(offset));
+    return true;
+  }
+
+  @Override
+  public void handleSnapshotSent() {
+    startEntries();
+  }
+
+  private void cancelSnapshot() {
+    if (state == State.SENDING_SNAPSHOT) {
+      link.getSnapshotTransfers().cancelTransfer(this);
+    }
   }
 
   private void sendStart(ControlMessage.Start start) {
@@ -449,11 +473,14 @@ final class PushSession implements SendSession, CatchUpSession {
     ignoredEntryCount = unackedEntryCount;
     sentOffset = start.offset();
     caughtUpOffset = start.caughtUpOffset();
+    link.sendControl(start);
+  }
+
+  private void startEntries() {
     // Writes wait for an ISR member, so its backlog is live traffic.
     state =
         follower.isInMaximalIsr() || sentOffset == caughtUpOffset ? State.LIVE : State.CATCHING_UP;
     ackNeeded = true;
-    link.sendControl(start);
     enqueueEntry();
   }
 

@@ -30,7 +30,8 @@ final class Reconciliation {
         log.getHighWatermark(),
         log.getCaughtUpEpoch(),
         log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE,
-        log.getDamage() != PartitionLog.Damage.NONE);
+        log.getDamage() != PartitionLog.Damage.NONE,
+        log.needsSnapshot());
   }
 
   /**
@@ -84,10 +85,11 @@ final class Reconciliation {
    */
   static boolean containsEnd(ControlMessage.Position position, ControlMessage.LogEnd leaderEnd) {
     return !position.damaged()
+        && !position.needsSnapshot()
         && position.leaderEpoch() == leaderEnd.lastEpoch()
         && position.endOffset() >= leaderEnd.endOffset()
         && position.startOffset() <= leaderEnd.startOffset()
-        // An empty log that starts later needs the state of the earlier producers.
+        // Without an epoch, nothing proves that the state of the deleted batches is the same.
         && (position.leaderEpoch() != ReadableLog.NO_EPOCH || position.endOffset() == 0);
   }
 }

@@ -9,6 +9,7 @@ import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.Extent;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +33,8 @@ final class ExtentSlicer implements SegmentReader.BlockVisitor {
 
   /**
    * Returns the part of {@code extent} from {@code fromOffset} to {@code toOffset}. Its size
-   * excludes what follows an unreadable block. Its checkpoint range leaves out the segments that
-   * are known to hold none of its batches, which may be missing.
+   * excludes only what neither the index nor a readable block can measure. Its checkpoint range
+   * leaves out the segments that are known to hold none of its batches, which may be missing.
    */
   static Extent sliceExtent(
       CleanerContext context,
@@ -61,6 +62,8 @@ final class ExtentSlicer implements SegmentReader.BlockVisitor {
     } catch (DamagedDataException e) {
       slicer.maxTimestampMillis = extent.maxTimestampMillis();
       slicer.lastSegment = null;
+      slicer.sizeBytes =
+          Math.max(slicer.sizeBytes, slicer.sumIndexedBytes(context, partitionId, extent));
     }
     return new Extent(
         slicer.fromOffset,
@@ -88,6 +91,39 @@ final class ExtentSlicer implements SegmentReader.BlockVisitor {
     }
     lastSegment = segment;
     return block.endOffset() < toOffset;
+  }
+
+  /** Sums the index entries of the blocks that are known to lie wholly in the slice. */
+  private long sumIndexedBytes(CleanerContext context, PartitionId partitionId, Extent extent)
+      throws IOException {
+    var visitor =
+        new SegmentReader.BlockVisitor() {
+          long previousEndOffset = extent.startOffset();
+          long indexedBytes;
+
+          @Override
+          public boolean visitBlock(Segment segment, SegmentBlock block) {
+            if (previousEndOffset >= fromOffset && block.endOffset() <= toOffset) {
+              indexedBytes += block.sizeBytes();
+            }
+            previousEndOffset = block.endOffset();
+            return block.endOffset() < toOffset;
+          }
+        };
+    for (Segment segment : Segment.selectSegments(context.segmentSet().getSegments(), extent)) {
+      try {
+        if (!reader.visitBlocks(
+            List.of(segment),
+            partitionId,
+            Math.max(extent.startOffset(), fromOffset - 1),
+            visitor)) {
+          break;
+        }
+      } catch (DamagedDataException _) {
+        // The indexes of the later segments may be intact.
+      }
+    }
+    return visitor.indexedBytes;
   }
 
   private void measureBatches(ByteBuf batches) {

@@ -270,6 +270,7 @@ final class LogCompaction {
         && log.lostSpillNumber == lostSpillNumber
         && log.startOffset < targetOffset
         && !log.hasLostProducers()
+        && !log.snapshot.isReceiving()
         && log.hasUnreadableRange == isLogUnreadable;
   }
 
@@ -383,8 +384,8 @@ final class LogCompaction {
   }
 
   /**
-   * A replica that copies this log derives the epoch history and the producer state from batch
-   * headers, and a reader needs a batch to reach the end of the compacted range.
+   * A copy of this log derives the epoch history from batch headers, and a {@link ProducerRebuild}
+   * the producer state. A reader needs a batch to reach the end of the compacted range.
    */
   private boolean isHeaderNeeded(ByteBuf batch) throws IOException {
     return copiedOffset == targetOffset

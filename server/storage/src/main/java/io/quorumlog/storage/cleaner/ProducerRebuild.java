@@ -12,12 +12,14 @@ import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.producer.ProducerFile;
 import io.quorumlog.storage.producer.ProducerFileReader;
 import io.quorumlog.storage.producer.ProducerFileWriter;
+import io.quorumlog.storage.producer.ProducerScan;
 import io.quorumlog.storage.producer.SpilledProducers;
 import io.quorumlog.storage.segment.CopiedSlice;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.ProducerTable;
+import io.quorumlog.storage.state.SnapshotState;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoredProducer;
 import io.quorumlog.storage.state.TailIndex;
@@ -25,12 +27,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Derives the spilled producer state of one log from its batches, as a replica that copies the log
- * does, after producer files were damaged. The new files replace all earlier ones for that log. Of
- * the producers whose batches were deleted, it keeps the latest that the old files still hold.
+ * Derives the spilled producer state of one log from its batches, if that state is lost and no
+ * other replica can send a snapshot. The new files replace all earlier ones for that log. Of the
+ * batches that were deleted, it keeps those that the old files still hold.
  */
 final class ProducerRebuild implements CleanerJob {
   private static final int MAX_READ_BYTES = 256 * 1024;
@@ -42,6 +43,7 @@ final class ProducerRebuild implements CleanerJob {
   /** A reset replaces the tail, so its identity tells whether the batches are still the same. */
   private final TailIndex tail;
 
+  private final SnapshotState snapshot;
   private final ProducerRebuildRequest request;
   private final ByteBuffer window;
   private final long maxTableBytes;
@@ -49,8 +51,10 @@ final class ProducerRebuild implements CleanerJob {
   private final List<ProducerFile> files = new ArrayList<>();
   private final long[] maxProducerIds = new long[SpilledProducers.SLOT_COUNT];
 
-  /** The producers that no file holds yet. Null before the first step. */
-  private @Nullable ProducerTable table;
+  /** The producers that no file holds yet. */
+  private ProducerTable table = new ProducerTable(List.of());
+
+  private boolean isStarted;
 
   private long offset;
   private boolean isFinished;
@@ -65,6 +69,7 @@ final class ProducerRebuild implements CleanerJob {
     this.partitionId = partitionId;
     this.log = log;
     this.tail = log.tail;
+    this.snapshot = log.snapshot;
     this.request = request;
     this.window = window;
     this.maxTableBytes =
@@ -74,17 +79,18 @@ final class ProducerRebuild implements CleanerJob {
   @Override
   public long runStep(long maxBytes) throws IOException {
     LogState current = context.state().logs.get(partitionId);
-    if (current == null || current.tail != tail) {
+    if (current == null || current.tail != tail || !current.snapshot.equals(snapshot)) {
       abortJob();
       return 0;
     }
-    if (table == null) {
+    if (!isStarted) {
       if (isStillBlocked()) {
         abortJob();
         return 0;
       }
       offset = log.startOffset;
-      table = new ProducerTable(listDeletedProducers());
+      isStarted = true;
+      addDeletedBatches();
     }
     long readBytes = 0;
     while (readBytes < maxBytes && offset < log.getCheckpointedOffset()) {
@@ -98,19 +104,24 @@ final class ProducerRebuild implements CleanerJob {
           return readBytes;
         }
         long intactOffset = findNextIntactOffset();
-        if (context.reader().getBadSectorReadCount() > badSectorReadCount) {
+        List<StoredProducer> skipped = request.skippedBatches().findProducers(offset, intactOffset);
+        if (skipped == null || context.reader().getBadSectorReadCount() > badSectorReadCount) {
           // Unlike wrong bytes, a bad sector may recover, and a retry would then be stored twice.
           log.rebuildFailureOffset = offset;
           abortJob();
           return readBytes;
         }
+        // Another leader epoch means that a truncation has replaced the skipped batch.
+        skipped.stream()
+            .filter(
+                part ->
+                    part.getLastLeaderEpoch()
+                        == log.epochs.findEpochOfOffset(part.getLastEndOffset() - 1))
+            .forEach(table::addPart);
         offset = intactOffset;
       }
       readBytes += Disk.UNCACHED_ALIGNMENT_BYTES;
-      if (table.getMemoryBytes() >= maxTableBytes) {
-        writeFile(table);
-        table = new ProducerTable(List.of());
-      }
+      writeFileIfLarge();
     }
     if (offset >= log.getCheckpointedOffset()) {
       writeFile(table);
@@ -144,19 +155,38 @@ final class ProducerRebuild implements CleanerJob {
       addNextBatches(new ProducerTable(List.of()));
       return false;
     } catch (DamagedDataException _) {
-      return context.reader().getBadSectorReadCount() > badSectorReadCount;
+      return context.reader().getBadSectorReadCount() > badSectorReadCount
+          || request.skippedBatches().findProducers(offset, findNextIntactOffset()) == null;
     }
   }
 
-  private List<StoredProducer> listDeletedProducers() throws IOException {
+  /** Takes a single step, because a merge may replace the old files between steps. */
+  private void addDeletedBatches() throws IOException {
     // The loss is known for this log, and other logs find their own.
-    return ProducerFileReader.create(context.runtime(), context.reader(), _ -> {})
-        .listLatestProducers(
+    var reader = ProducerFileReader.create(context.runtime(), context.reader(), _ -> {});
+    // An abandoned snapshot has batches at offsets that the log has reused.
+    long endOffset =
+        log.snapshot.isAbandoned()
+            ? Math.min(log.startOffset, log.snapshot.offset())
+            : log.startOffset;
+    var scan =
+        new ProducerScan(
             context.producerFiles().toStored().files(),
             partitionId,
             log.spill,
-            log.startOffset,
+            endOffset,
             context.producerFiles().getCutoffMillis());
+    while (!scan.isFinished()) {
+      scan.readParts(reader).forEach(table::addPart);
+      writeFileIfLarge();
+    }
+  }
+
+  private void writeFileIfLarge() throws IOException {
+    if (table.getMemoryBytes() >= maxTableBytes) {
+      writeFile(table);
+      table = new ProducerTable(List.of());
+    }
   }
 
   /** Returns the size of the batches that it read. */
@@ -228,6 +258,7 @@ final class ProducerRebuild implements CleanerJob {
     }
     fileNumbers.clear();
     log.spill = new SpillState(firstFileNumber, log.spill.endOffset());
+    log.snapshot = log.snapshot.toInstalled();
     context.runtime().countEvent("storage.producers_rebuilt");
   }
 }

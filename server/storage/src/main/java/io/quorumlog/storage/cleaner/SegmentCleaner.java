@@ -411,7 +411,9 @@ public final class SegmentCleaner {
     while (!rebuildRequests.isEmpty()) {
       Map.Entry<PartitionId, ProducerRebuildRequest> entry = rebuildRequests.pollFirstEntry();
       LogState log = context.state().logs.get(entry.getKey());
-      if (log != null && log.spill.firstFileNumber() <= entry.getValue().lostSpillNumber()) {
+      if (log != null
+          && (log.snapshot.isAbandoned()
+              || log.spill.firstFileNumber() <= entry.getValue().lostSpillNumber())) {
         return new ProducerRebuild(
             context, entry.getKey(), log, entry.getValue(), getWindow(JobKind.PRODUCER_REBUILD));
       }

@@ -69,7 +69,8 @@ record CheckpointV4(
           tailFields,
           tombstones,
           inheritedHorizon,
-          /* lastGapEndOffset= */ 0);
+          /* lastGapEndOffset= */ 0,
+          /* snapshot= */ null);
     }
   }
 

@@ -67,7 +67,8 @@ record CheckpointV5(
           tailFields,
           tombstones,
           inheritedHorizon,
-          /* lastGapEndOffset= */ 0);
+          /* lastGapEndOffset= */ 0,
+          /* snapshot= */ null);
     }
   }
 

@@ -19,6 +19,7 @@ import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.SnapshotState;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.state.TailIndex;
@@ -30,6 +31,7 @@ import io.quorumlog.storage.wal.WalCursor;
 import io.quorumlog.storage.wal.WalFrame;
 import io.quorumlog.storage.wal.WalScanner;
 import io.quorumlog.storage.wal.WalSector;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
@@ -84,6 +86,7 @@ final class CheckpointWriter {
       List<Extent> extents,
       TombstoneState tombstones,
       SpillState spill,
+      SnapshotState snapshot,
       boolean hasUnreadableRange,
       boolean hasSkippedBatches,
       long unreadableEndOffset,
@@ -244,7 +247,7 @@ final class CheckpointWriter {
     Set<PartitionId> partitionsWithExpiry = new HashSet<>();
     logs.forEach(
         (partitionId, log) -> {
-          if (log.producers.removeIdleProducers(cutoffMillis, log.highWatermark)) {
+          if (log.producers.removeIdleProducers(cutoffMillis, log.highWatermark, LongSet.of())) {
             partitionsWithExpiry.add(partitionId);
           }
         });
@@ -286,10 +289,14 @@ final class CheckpointWriter {
           .forEach(generation -> badSectorFileNames.add(FileNames.getFrameFileName(generation)));
     }
     if (!badSectorFileNames.isEmpty() || skippedSuffix != null) {
-      skippedBatches.sort(Comparator.comparing(SkippedData.Batch::partitionId));
+
       new SkippedData(
-              List.copyOf(badSectorFileNames), skippedBatches, skippedSuffix, skippedSuffix != null)
-          .writeFile(disk, number);
+              List.copyOf(badSectorFileNames),
+              SkippedProducers.addProducers(
+                  disk, state, producerFiles.toStored().files(), skippedBatches),
+              skippedSuffix,
+              skippedSuffix != null)
+          .writeFile(disk, number, state.featureLevel);
     }
     disk.syncDirectory();
 
@@ -302,6 +309,7 @@ final class CheckpointWriter {
                     log.extents,
                     log.tombstones,
                     log.spill,
+                    log.snapshot,
                     log.hasUnreadableRange,
                     partitionsWithSkippedBatches.contains(partitionId),
                     log.unreadableEndOffset,

@@ -56,6 +56,9 @@ final class Checkpointer {
     /** Calls {@code onClosed} once no read that was planned so far needs the named files. */
     void closeFiles(List<String> names, Runnable onClosed);
 
+    /** Returns the files that state snapshots still read. */
+    Set<String> listPinnedFileNames();
+
     /** Returns a copy of the state of all logs, as replaying the whole WAL would produce it. */
     StoreState copyState();
 
@@ -142,6 +145,9 @@ final class Checkpointer {
   /** These files are retained when they become obsolete. */
   private final Set<String> badSectorFileNames;
 
+  /** Obsolete files that a later checkpoint deletes, because a state snapshot was reading them. */
+  private final List<String> pinnedObsoleteNames = new ArrayList<>();
+
   private int failureCount;
   private boolean isDiskFullLogged;
 
@@ -215,7 +221,12 @@ final class Checkpointer {
   void requestProducerRebuild(
       PartitionId partitionId, int lostSpillNumber, boolean skipsUnreadableBatches) {
     var request =
-        new ProducerRebuildRequest(lostSpillNumber, clock.getMillis(), skipsUnreadableBatches);
+        new ProducerRebuildRequest(
+            lostSpillNumber,
+            clock.getMillis(),
+            skipsUnreadableBatches,
+            (fromOffset, toOffset) ->
+                SkippedProducers.findProducers(disk, partitionId, fromOffset, toOffset));
     cleanerScheduler.submitRequest(current -> current.requestProducerRebuild(partitionId, request));
     if (hasCleanerChanges) {
       requestEarlyCheckpoint();
@@ -534,21 +545,33 @@ final class Checkpointer {
     batchGrowth.finishCheckpoint();
     listener.handleCheckpoint();
     reportOutcome(callbacks, true);
-    List<String> closedNames = new ArrayList<>(result.obsoleteFileNames());
+    List<String> obsoleteNames = selectUnpinnedFiles(result.obsoleteFileNames());
+    List<String> closedNames = new ArrayList<>(obsoleteNames);
     result
         .obsoleteGenerations()
         .forEach(generation -> closedNames.add(FileNames.getFrameFileName(generation)));
     badSectorFileNames.addAll(result.badSectorFileNames());
     // Reads that were planned before this checkpoint must end before their files go away.
-    listener.closeFiles(closedNames, () -> retireFiles(result));
+    listener.closeFiles(closedNames, () -> retireFiles(result, obsoleteNames));
     if (phase == Phase.WRITING) {
       phase = Phase.IDLE;
       startIfDue();
     }
   }
 
-  private void retireFiles(CheckpointWriter.Result result) {
-    List<String> names = new ArrayList<>(result.obsoleteFileNames());
+  /**
+   * Returns those of {@code obsoleteNames} and of the earlier obsolete files that are not pinned.
+   */
+  private List<String> selectUnpinnedFiles(List<String> obsoleteNames) {
+    pinnedObsoleteNames.addAll(obsoleteNames);
+    List<String> names = new ArrayList<>(pinnedObsoleteNames);
+    pinnedObsoleteNames.retainAll(listener.listPinnedFileNames());
+    names.removeAll(pinnedObsoleteNames);
+    return names;
+  }
+
+  private void retireFiles(CheckpointWriter.Result result, List<String> obsoleteNames) {
+    List<String> names = new ArrayList<>(obsoleteNames);
     List<Integer> reusableGenerations = new ArrayList<>();
     for (int generation : result.obsoleteGenerations()) {
       String name = FileNames.getFrameFileName(generation);

@@ -1,13 +1,17 @@
 package io.quorumlog.storage.engine;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoredProducer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,9 @@ final class PartitionProducers {
   /** A truncation or an eviction visits all of a log's producers in one task. */
   private static final int MAX_CACHED_PRODUCER_COUNT = 32_768;
 
+  /** The producers of a snapshot chunk whose WAL entries end at {@code position}. */
+  private record RestoredChunk(long position, LongList producerIds) {}
+
   private final ProducerMemory memory;
   private final ProducerLookup lookup;
   private final PartitionId partitionId;
@@ -37,6 +44,12 @@ final class PartitionProducers {
 
   /** Counts evictions and resets, after which a running lookup may lack what memory has lost. */
   private int removalCount;
+
+  /** A checkpoint below this WAL position describes state that a snapshot has replaced. */
+  private long replacementPosition;
+
+  /** The chunks after the last checkpoint. Their batches are in no file, whatever their offsets. */
+  private final List<RestoredChunk> restoredChunks = new ArrayList<>();
 
   PartitionProducers(
       ProducerMemory memory,
@@ -118,7 +131,8 @@ final class PartitionProducers {
                   baseSequence);
           // Only a batch that was found is certain if a part of the history may be lost.
           boolean isCertain =
-              !state.hasLostProducers() || result instanceof SequenceCheck.Duplicate;
+              !state.hasLostProducers()
+                  || (result instanceof SequenceCheck.Duplicate && !state.snapshot.isAbandoned());
           callback.accept(isCertain ? result : NOT_IN_MEMORY);
         },
         error -> {
@@ -127,24 +141,22 @@ final class PartitionProducers {
         });
   }
 
-  void encodeHeaders(long endOffset, Consumer<byte @Nullable []> callback) {
-    byte[] recentHeaders = state.producers.encodeHeaders(endOffset);
-    if (state.spill.isEmpty()) {
-      callback.accept(recentHeaders);
-      return;
+  /** Called when a WAL entry that ends at {@code position} has invalidated the earlier state. */
+  void handleReplacement(long position) {
+    replacementPosition = position;
+
+    handleRemoval();
+  }
+
+  /** Called when the WAL entries up to {@code position} have added {@code parts} of a snapshot. */
+  void handleRestoredParts(List<StoredProducer> parts, long position) {
+    if (!parts.isEmpty()) {
+      restoredChunks.add(
+          new RestoredChunk(
+              position,
+              LongArrayList.toList(parts.stream().mapToLong(StoredProducer::producerId))));
+      handleAppend();
     }
-    lookup.encodeHeaders(
-        partitionId,
-        state.spill,
-        endOffset,
-        createLossHandler(),
-        spilledHeaders ->
-            callback.accept(
-                ByteBufUtil.getBytes(Unpooled.wrappedBuffer(spilledHeaders, recentHeaders))),
-        error -> {
-          logReadFailure(error);
-          callback.accept(null);
-        });
   }
 
   void handleAppend() {
@@ -156,12 +168,15 @@ final class PartitionProducers {
     memory.addBytes(measureChange());
   }
 
-  /**
-   * Adopts a checkpoint's {@code spill}, and returns how many producers it visited.
-   *
-   * @param expiryCutoffMillis {@link Long#MIN_VALUE} if the checkpoint expired no producer
-   */
-  int applyCheckpoint(SpillState spill, long expiryCutoffMillis) {
+  /** Adopts a checkpoint's spill and expiry, and returns how many producers it visited. */
+  int applyCheckpoint(CheckpointWriter.LogResult stored, CheckpointWriter.Result result) {
+    long position = result.checkpoint().walStart().position();
+    if (replacementPosition > position) {
+      return 0;
+    }
+    restoredChunks.removeIf(chunk -> chunk.position() <= position);
+    SpillState spill =
+        restoredChunks.isEmpty() ? stored.spill() : stored.spill().withoutEndOffset();
     // Storing even an unchanged reference marks a G1 card, which the next collection scans.
     if (!state.spill.equals(spill)) {
       if (state.hasLostProducers()) {
@@ -170,12 +185,19 @@ final class PartitionProducers {
       }
       state.spill = spill;
     }
-    int visitedCount = 0;
-    if (expiryCutoffMillis != Long.MIN_VALUE) {
-      visitedCount += removeProducers(expiryCutoffMillis, state.highWatermark);
+    if (state.snapshot.isAbandoned()) {
+      // A rebuild ends that phase, and writes producers that memory has never held.
+      state.snapshot = stored.snapshot();
+      hasEvictedProducers = true;
     }
-    if (state.producers.getProducerCount() > MAX_CACHED_PRODUCER_COUNT) {
-      visitedCount += removeProducers(Long.MAX_VALUE, spill.endOffset());
+    int visitedCount = 0;
+    if (stored.hasExpiredProducers()) {
+      visitedCount += removeProducers(result.producerCutoffMillis(), state.highWatermark);
+    }
+    // No eviction pass applies to a log that is receiving chunks.
+    if (state.producers.getProducerCount() > MAX_CACHED_PRODUCER_COUNT
+        || (!restoredChunks.isEmpty() && memory.needsEviction())) {
+      visitedCount += removeProducers(Long.MAX_VALUE, stored.spill().endOffset());
     }
     return visitedCount;
   }
@@ -216,7 +238,7 @@ final class PartitionProducers {
   }
 
   /** Returns a handler that ignores a loss in the files of a log that was reset or deleted. */
-  private Runnable createLossHandler() {
+  Runnable createLossHandler() {
     int firstFileNumber = state.spill.firstFileNumber();
     return () -> {
       if (state.spill.firstFileNumber() == firstFileNumber) {
@@ -227,7 +249,9 @@ final class PartitionProducers {
 
   private int removeProducers(long cutoffMillis, long endOffset) {
     int visitedCount = state.producers.getProducerCount();
-    if (state.producers.removeIdleProducers(cutoffMillis, endOffset)) {
+    LongSet unspilledIds = new LongOpenHashSet(0);
+    restoredChunks.forEach(chunk -> unspilledIds.addAll(chunk.producerIds()));
+    if (state.producers.removeIdleProducers(cutoffMillis, endOffset, unspilledIds)) {
       hasEvictedProducers = true;
       handleRemoval();
     }
@@ -235,7 +259,7 @@ final class PartitionProducers {
   }
 
   /** The cause is not damage, and may be transient, such as the limit of open files. */
-  private void logReadFailure(IOException error) {
+  void logReadFailure(IOException error) {
     LOG.warn("Cannot read the producers of partition {}: {}", partitionId, error.toString());
   }
 

@@ -8,16 +8,20 @@ import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.producer.ProducerFile;
 import io.quorumlog.storage.producer.ProducerFileReader;
+import io.quorumlog.storage.producer.ProducerFileSet;
+import io.quorumlog.storage.producer.ProducerScan;
 import io.quorumlog.storage.producer.SpilledProducers;
 import io.quorumlog.storage.segment.SegmentReader;
-import io.quorumlog.storage.state.ProducerTable;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoredProducer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +41,7 @@ final class ProducerLookup {
   private final RunningClock clock;
   private final long expirationMillis;
   private final SegmentReader segmentReader;
+  private final List<ProducerScan> openScans = new ArrayList<>();
   private SpilledProducers spilled;
   private @Nullable Worker worker;
 
@@ -86,24 +91,33 @@ final class ProducerLookup {
         onFailure);
   }
 
-  /** Implements {@link ProducerTable#encodeHeaders} for the spilled producers of one log. */
-  void encodeHeaders(
-      PartitionId partitionId,
-      SpillState spill,
-      long endOffset,
+  /** Starts a scan of the current files, which are not deleted before {@link #closeScan}. */
+  ProducerScan openScan(PartitionId partitionId, SpillState spill, long endOffset) {
+    var scan =
+        new ProducerScan(
+            spilled.files(), partitionId, spill, endOffset, clock.getMillis() - expirationMillis);
+    openScans.add(scan);
+    return scan;
+  }
+
+  /** Runs one step of {@code scan}. The callbacks are those of {@link #findProducer}. */
+  void readParts(
+      ProducerScan scan,
       Runnable onLoss,
-      Consumer<byte[]> onEncoded,
+      Consumer<List<StoredProducer>> onRead,
       Consumer<IOException> onFailure) {
-    List<ProducerFile> files = spilled.files();
-    long cutoffMillis = clock.getMillis() - expirationMillis;
-    submitRead(
-        reader ->
-            new ProducerTable(
-                    reader.listLatestProducers(files, partitionId, spill, endOffset, cutoffMillis))
-                .encodeHeaders(endOffset),
-        onLoss,
-        onEncoded,
-        onFailure);
+    submitRead(scan::readParts, onLoss, onRead, onFailure);
+  }
+
+  void closeScan(ProducerScan scan) {
+    openScans.remove(scan);
+  }
+
+  /** Returns the names of the files that open scans read. */
+  Set<String> listScannedFileNames() {
+    return openScans.stream()
+        .flatMap(scan -> ProducerFileSet.listFileNames(scan.getFiles()).stream())
+        .collect(Collectors.toSet());
   }
 
   /** Closes all files and calls {@code onClosed}, both after all lookups submitted so far. */

@@ -2,12 +2,14 @@ package io.quorumlog.storage.engine;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.VersionedFile;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.StoreState;
+import io.quorumlog.storage.state.StoredProducer;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.wal.WalCursor;
 import io.quorumlog.storage.wal.WalFrame;
@@ -40,6 +42,8 @@ record SkippedData(
    *
    * @param fromOffset the end offset of the batch before it
    * @param tombstoneHorizon that of the log when the batch was skipped
+   * @param producers the batch as a part of its producer's history; empty if it has no producer
+   *     that may retry it, and null if that is unknown
    */
   record Batch(
       PartitionId partitionId,
@@ -48,7 +52,8 @@ record SkippedData(
       WalFrame frame,
       long position,
       int sizeBytes,
-      long tombstoneHorizon) {
+      long tombstoneHorizon,
+      @Since(value = 6, ignorable = true) @Nullable List<StoredProducer> producers) {
     static Batch fromTail(PartitionId partitionId, LogState log, int index, WalFrame frame) {
       TailIndex tail = log.tail;
       return new Batch(
@@ -58,7 +63,20 @@ record SkippedData(
           frame,
           tail.getPosition(index),
           tail.getSizeBytes(index),
-          log.getTombstoneHorizon());
+          log.getTombstoneHorizon(),
+          /* producers= */ null);
+    }
+
+    Batch withProducers(List<StoredProducer> newProducers) {
+      return new Batch(
+          partitionId,
+          fromOffset,
+          endOffset,
+          frame,
+          position,
+          sizeBytes,
+          tombstoneHorizon,
+          newProducers);
     }
   }
 
@@ -139,8 +157,8 @@ record SkippedData(
     }
   }
 
-  void writeFile(Disk disk, int number) throws IOException {
-    getFile(number).write(disk, this);
+  void writeFile(Disk disk, int number, int featureLevel) throws IOException {
+    getFile(number).write(disk, this, featureLevel);
   }
 
   boolean isEmpty() {

@@ -143,7 +143,7 @@ final class SkippedDataRestore {
         // An earlier suffix must not outlive the record of a later loss.
         disk.syncDirectory();
       } else if (!remainder.equals(dataByNumber.get(number))) {
-        remainder.writeFile(disk, number);
+        remainder.writeFile(disk, number, state.featureLevel);
       }
       mayHaveEarlierSuffix |= remainder.walSuffix() != null;
     }

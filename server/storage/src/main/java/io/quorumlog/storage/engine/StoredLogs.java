@@ -12,11 +12,11 @@ import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.producer.ProducerFileReader;
+import io.quorumlog.storage.producer.ProducerScan;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
-import io.quorumlog.storage.state.ProducerTable;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.state.StoredProducer;
 import io.quorumlog.storage.state.TailIndex;
@@ -143,22 +143,25 @@ public final class StoredLogs implements Closeable {
   }
 
   /**
-   * Returns the headers of the latest producers' recent batches in a listed log, spilled ones
-   * included. Only the fields that recognize a retry are set.
+   * Returns the headers of the producers' recent batches in a listed log, spilled ones included.
+   * Only the fields that recognize a retry are set.
    */
   public ByteBuf readProducerBatches(PartitionId partitionId) throws IOException {
     LogState log = Objects.requireNonNull(state.logs.get(partitionId));
-    List<StoredProducer> spilled =
-        new ProducerFileReader(segmentReader, onDamage, _ -> {})
-            .listLatestProducers(
-                checkpoint.spilledProducers().files(),
-                partitionId,
-                log.spill,
-                Long.MAX_VALUE,
-                Long.MIN_VALUE);
-    return Unpooled.wrappedBuffer(
-        new ProducerTable(spilled).encodeHeaders(Long.MAX_VALUE),
-        log.producers.encodeHeaders(Long.MAX_VALUE));
+    ByteBuf headers = Unpooled.buffer();
+    Consumer<StoredProducer> writer = part -> part.writeHeaders(Long.MAX_VALUE, headers);
+    var scan =
+        new ProducerScan(
+            checkpoint.spilledProducers().files(),
+            partitionId,
+            log.spill,
+            Long.MAX_VALUE,
+            Long.MIN_VALUE);
+    while (!scan.isFinished()) {
+      scan.readParts(new ProducerFileReader(segmentReader, onDamage, _ -> {})).forEach(writer);
+    }
+    log.producers.forEachHistory(writer);
+    return headers;
   }
 
   @Override

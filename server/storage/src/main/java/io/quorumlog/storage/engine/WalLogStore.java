@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -385,6 +386,10 @@ public final class WalLogStore implements LogStore {
     return diskSpace.getHeadroomBytes() / Math.max(1, logs.size());
   }
 
+  RunningClock getClock() {
+    return clock;
+  }
+
   long getCoarseTimeMillis() {
     if (coarseTimeMillis == 0) {
       coarseTimeMillis = clock.getMillis();
@@ -524,6 +529,11 @@ public final class WalLogStore implements LogStore {
     @Override
     public void closeFiles(List<String> names, Runnable onClosed) {
       coldReader.closeFiles(names, () -> producerLookup.closeFiles(onClosed));
+    }
+
+    @Override
+    public Set<String> listPinnedFileNames() {
+      return producerLookup.listScannedFileNames();
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.cleaner.CompactionPermit;
 import io.quorumlog.storage.cleaner.CompactionRequest;
 import io.quorumlog.storage.cleaner.RangePatch;
@@ -38,6 +39,7 @@ final class WalPartitionLog implements PartitionLog {
   private final LogState state;
   private final PartitionReader reader;
   private final PartitionProducers producers;
+  private final SnapshotInstaller installer;
 
   private boolean isStored;
   private boolean isDeleted;
@@ -50,9 +52,6 @@ final class WalPartitionLog implements PartitionLog {
 
   /** The WAL position after the last repair. A checkpoint below it has an outdated damage mark. */
   private long repairPosition;
-
-  /** The WAL position after the last deleted batch. No spill below it includes that batch. */
-  private long restorePosition;
 
   /** Shared by all compactions that were requested since the last cancellation, if any. */
   private @Nullable CompactionPermit compactionPermit;
@@ -84,6 +83,7 @@ final class WalPartitionLog implements PartitionLog {
             partitionId,
             state,
             () -> markProducerLoss(state.spill.firstFileNumber()));
+    this.installer = new SnapshotInstaller(store, this, state);
     this.isStored = recoveredState != null;
     this.resetPosition = wal.getAppendedPosition();
     this.loggedHighWatermark = state.highWatermark;
@@ -319,6 +319,7 @@ final class WalPartitionLog implements PartitionLog {
     applyMutation(WalEntry.Type.RESET, startOffset);
     resetPosition = wal.getAppendedPosition();
     loggedHighWatermark = startOffset;
+    installer.handleReset();
     producers.handleRemoval();
     reader.handleReset();
   }
@@ -388,28 +389,48 @@ final class WalPartitionLog implements PartitionLog {
       store
           .getCheckpointer()
           .requestProducerRebuild(partitionId, state.lostSpillNumber, skipsUnreadableBatches);
-    }
-  }
-
-  @Override
-  public void encodeProducerBatches(long endOffset, Consumer<byte @Nullable []> callback) {
-    producers.encodeHeaders(endOffset, callback);
-  }
-
-  @Override
-  public void restoreProducerBatches(ByteBuf headers) {
-    for (int index = headers.readerIndex();
-        index + BatchHeader.SIZE_BYTES <= headers.writerIndex();
-        index += BatchHeader.SIZE_BYTES) {
-      if (BatchHeader.getEndOffset(headers, index) <= state.highWatermark
-          && state.producers.isNewBatch(headers, index)) {
-        markStored();
-        wal.appendDeletedBatch(partitionId, headers, index);
-        state.applyDeletedBatch(headers, index, store.getCoarseTimeMillis());
-        restorePosition = wal.getAppendedPosition();
+      if (state.snapshot.isAbandoned()) {
+        // The cleaner learns of that phase, and gets the batches, only through a checkpoint.
+        store.getCheckpointer().requestEarlyCheckpoint();
       }
     }
-    producers.handleAppend();
+  }
+
+  @Override
+  public StateSnapshot openSnapshot(long minOffset) {
+    checkRange("minOffset", minOffset, 0, state.endOffset);
+    return new SnapshotReader(
+        store, partitionId, state, producers, Math.max(minOffset, state.getSpillableOffset()));
+  }
+
+  @Override
+  public boolean needsSnapshot() {
+    return state.needsSnapshot();
+  }
+
+  @Override
+  public boolean needsSnapshotBefore(ByteBuf batches) {
+    return installer.needsSnapshotBefore(batches);
+  }
+
+  @Override
+  public void startSnapshot(long offset) {
+    installer.startSnapshot(offset);
+  }
+
+  @Override
+  public boolean addSnapshotChunk(byte[] chunk) {
+    return installer.addChunk(chunk);
+  }
+
+  @Override
+  public void abandonSnapshot() {
+    installer.abandonSnapshot();
+  }
+
+  void appendPayload(WalEntry.Type type, ByteBuf payload) {
+    markStored();
+    wal.appendPayload(type, partitionId, payload);
   }
 
   PartitionProducers getProducers() {
@@ -488,11 +509,7 @@ final class WalPartitionLog implements PartitionLog {
       markUnreadable("a checkpoint could not copy them");
       state.unreadableEndOffset = stored.unreadableEndOffset();
     }
-    return producers.applyCheckpoint(
-        restorePosition > result.checkpoint().walStart().position()
-            ? stored.spill().withoutEndOffset()
-            : stored.spill(),
-        stored.hasExpiredProducers() ? result.producerCutoffMillis() : Long.MIN_VALUE);
+    return producers.applyCheckpoint(stored, result);
   }
 
   /** Marks the loss, unless the log no longer depends on the files of {@code lostSpillNumber}. */
@@ -543,7 +560,7 @@ final class WalPartitionLog implements PartitionLog {
       checkRange(
           "baseOffset",
           batches.getLong(index + BatchHeader.BASE_OFFSET),
-          lastEpoch == NO_EPOCH ? 0 : endOffset,
+          endOffset == state.startOffset ? 0 : endOffset,
           Long.MAX_VALUE);
       checkRange(
           "batch endOffset",

@@ -8,16 +8,12 @@ import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentReader;
-import io.quorumlog.storage.state.ProducerTable;
+import io.quorumlog.storage.state.ProducerBlockCodec;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoredProducer;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,39 +67,24 @@ public record ProducerFileReader(
   }
 
   /**
-   * Returns the batches that end at or below {@code endOffset} of the producers that wrote last
-   * before it. The other parameters are those of {@link #findProducer}.
+   * Returns the entries of the partition's block that follows the one with {@code lastProducerId}.
+   * The result is empty after the last block, or if both copies are damaged.
    */
-  public List<StoredProducer> listLatestProducers(
-      List<ProducerFile> files,
-      PartitionId partitionId,
-      SpillState spill,
-      long endOffset,
-      long cutoffMillis)
-      throws IOException {
-    Map<Long, StoredProducer> producersById = new HashMap<>();
-    SegmentReader.BlockVisitor visitor =
-        (copy, block) -> {
-          for (StoredProducer entry : decodeBlock(copy, block, 0, Long.MAX_VALUE)) {
-            StoredProducer part = entry.truncateTo(endOffset);
-            if (part != null && part.lastAppendMillis() >= cutoffMillis) {
-              producersById.merge(part.producerId(), part, StoredProducer::joinParts);
-            }
-          }
-          if (producersById.size() > 2 * ProducerTable.MAX_ENCODED_COUNT) {
-            selectLatest(producersById.values(), Integer.MAX_VALUE).stream()
-                .skip(ProducerTable.MAX_ENCODED_COUNT)
-                .forEach(producer -> producersById.remove(producer.producerId()));
-          }
-          return true;
-        };
-    for (ProducerFile file : files) {
-      if (file.isValidFor(spill)) {
-        readIntactCopy(
-            file, copy -> segmentReader.visitOpaqueBlocks(copy, partitionId, -1, visitor));
-      }
-    }
-    return selectLatest(producersById.values(), ProducerTable.MAX_ENCODED_COUNT);
+  List<StoredProducer> readNextBlock(
+      ProducerFile file, PartitionId partitionId, long lastProducerId) throws IOException {
+    List<StoredProducer> entries = new ArrayList<>();
+    readIntactCopy(
+        file,
+        copy ->
+            segmentReader.visitOpaqueBlocks(
+                copy,
+                partitionId,
+                lastProducerId,
+                (_, block) -> {
+                  entries.addAll(decodeBlock(copy, block, 0, Long.MAX_VALUE));
+                  return false;
+                }));
+    return entries;
   }
 
   /** Returns null if the block is damaged in both copies. */
@@ -114,14 +95,6 @@ public record ProducerFileReader(
           SegmentBlock block = segmentReader.readEntry(copy, blockIndex);
           return new Block(block.partitionId(), decodeBlock(copy, block, 1, Long.MAX_VALUE));
         });
-  }
-
-  private static List<StoredProducer> selectLatest(
-      Collection<StoredProducer> producers, int count) {
-    return producers.stream()
-        .sorted(Comparator.comparingLong(StoredProducer::getLastEndOffset).reversed())
-        .limit(count)
-        .toList();
   }
 
   private @Nullable StoredProducer findPart(Segment copy, PartitionId partitionId, long producerId)

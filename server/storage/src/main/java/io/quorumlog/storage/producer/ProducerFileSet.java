@@ -50,14 +50,14 @@ public final class ProducerFileSet {
     maxProducerIds = Arrays.copyOf(toStored().maxProducerIds(), SpilledProducers.SLOT_COUNT);
     for (Map.Entry<PartitionId, LogState> entry : logs.entrySet()) {
       LogState log = entry.getValue();
-      List<StoredProducer> producers = log.producers.extractCommitted(log.highWatermark);
+      List<StoredProducer> producers = log.producers.extractCommitted(log.getSpillableOffset());
       for (StoredProducer producer : producers) {
         writer.addEntry(entry.getKey(), producer);
         SpilledProducers.includeProducer(maxProducerIds, producer.producerId());
       }
       if (!producers.isEmpty()) {
         log.spill =
-            new SpillState(Math.min(number, log.spill.firstFileNumber()), log.highWatermark);
+            new SpillState(Math.min(number, log.spill.firstFileNumber()), log.getSpillableOffset());
       }
     }
     files.add(writer.finishFile(number));

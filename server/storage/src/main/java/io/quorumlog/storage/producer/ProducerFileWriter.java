@@ -6,6 +6,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentWriter;
+import io.quorumlog.storage.state.ProducerBlockCodec;
 import io.quorumlog.storage.state.StoredProducer;
 import java.io.Closeable;
 import java.io.IOException;

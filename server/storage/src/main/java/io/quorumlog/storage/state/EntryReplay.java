@@ -72,9 +72,16 @@ public final class EntryReplay implements AutoCloseable {
       LogQueue queue = getQueue(partitionId);
       drainQueue(queue);
       queue.log().applyEntry(type, entries.getLong(entryIndex + WalEntry.VALUE));
-      if (type == WalEntry.Type.DELETED_BATCH
-          && entries.getInt(entryIndex + WalEntry.PAYLOAD_SIZE) == BatchHeader.SIZE_BYTES) {
-        queue.log().applyDeletedBatch(entries, entryIndex + WalEntry.HEADER_BYTES, nowMillis);
+      int payloadIndex = entryIndex + WalEntry.HEADER_BYTES;
+      int payloadBytes = entries.getInt(entryIndex + WalEntry.PAYLOAD_SIZE);
+      if (type == WalEntry.Type.SNAPSHOT_CHUNK) {
+        queue
+            .log()
+            .applySnapshotChunk(
+                SnapshotChunk.CODEC.decodeFully(entries.slice(payloadIndex, payloadBytes)),
+                nowMillis);
+      } else if (type == WalEntry.Type.DELETED_BATCH && payloadBytes == BatchHeader.SIZE_BYTES) {
+        queue.log().applyDeletedBatch(entries, payloadIndex, nowMillis);
       }
     }
   }

@@ -21,6 +21,10 @@ public final class EpochHistory {
     return List.copyOf(epochs);
   }
 
+  public List<EpochStart> listEpochsBefore(long offset) {
+    return epochs.stream().filter(epoch -> epoch.startOffset() < offset).toList();
+  }
+
   public int getLastEpoch() {
     return lastEpoch;
   }

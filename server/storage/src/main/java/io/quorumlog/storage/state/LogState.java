@@ -1,8 +1,10 @@
 package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.PartitionLog;
@@ -10,6 +12,8 @@ import io.quorumlog.storage.PartitionLog.Damage;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.file.DamagedDataException;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +43,8 @@ public final class LogState {
       long[] tailFields,
       TombstoneState tombstones,
       long inheritedHorizon,
-      long lastGapEndOffset) {}
+      long lastGapEndOffset,
+      @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) @Nullable SnapshotState snapshot) {}
 
   public long startOffset;
   public long endOffset;
@@ -79,8 +84,13 @@ public final class LogState {
   /** The tombstone horizon that the batches copied from a leader already had. */
   public long inheritedHorizon;
 
-  /** The end of the last offset gap among the batches and headers copied from a leader, or 0. */
+  /**
+   * The end of the last offset range whose batches the producer state may not have seen, or 0. Only
+   * a copy that was made without a stored snapshot has such a range, and passes it on.
+   */
   public long lastGapEndOffset;
+
+  public SnapshotState snapshot = SnapshotState.NONE;
 
   public static LogState fromStored(Stored stored) {
     LogState state = new LogState();
@@ -98,6 +108,7 @@ public final class LogState {
     state.tombstones = stored.tombstones();
     state.inheritedHorizon = stored.inheritedHorizon();
     state.lastGapEndOffset = stored.lastGapEndOffset();
+    state.snapshot = Objects.requireNonNullElse(stored.snapshot(), SnapshotState.NONE);
     state.tail = new TailIndex(stored.tailStartOffset(), stored.tailFields());
     return state;
   }
@@ -121,12 +132,30 @@ public final class LogState {
         tail.copyFields(),
         tombstones,
         inheritedHorizon,
-        lastGapEndOffset);
+        lastGapEndOffset,
+        snapshot.equals(SnapshotState.NONE) ? null : snapshot);
   }
 
   /** See {@link PartitionLog#hasLostProducers}. */
   public boolean hasLostProducers() {
-    return spill.firstFileNumber() <= lostSpillNumber;
+    return spill.firstFileNumber() <= lostSpillNumber || snapshot.isAbandoned();
+  }
+
+  /** See {@link PartitionLog#needsSnapshot}. */
+  public boolean needsSnapshot() {
+    return snapshot.equals(SnapshotState.NONE)
+        ? isEmptyCopy() && caughtUpEpoch == ReadableLog.NO_EPOCH
+        : snapshot.isReceiving() || snapshot.offset() > endOffset;
+  }
+
+  /** Returns whether the log was reset to a positive offset, and knows no leader epoch since. */
+  public boolean isEmptyCopy() {
+    return startOffset > 0 && epochs.getLastEpoch() == ReadableLog.NO_EPOCH;
+  }
+
+  /** Returns the offset below which no truncation has to undo producer state. */
+  public long getSpillableOffset() {
+    return Math.max(highWatermark, snapshot.offset());
   }
 
   /** See {@link PartitionLog#getDamage}. */
@@ -172,11 +201,15 @@ public final class LogState {
     if (baseOffset > endOffset) {
       // Only compaction leaves a gap, and only among committed offsets.
       highWatermark = baseOffset;
-      lastGapEndOffset = baseOffset;
+      if (baseOffset > snapshot.offset()) {
+        lastGapEndOffset = baseOffset;
+      }
     }
     epochs.addBatch(batches.getInt(batchIndex + BatchHeader.LEADER_EPOCH), endOffset);
-    producers.addBatch(batches, batchIndex, highWatermark, nowMillis);
     endOffset = BatchHeader.getEndOffset(batches, batchIndex);
+    if (endOffset > snapshot.offset()) {
+      producers.addBatch(batches, batchIndex, highWatermark, nowMillis);
+    }
     tail.addBatch(
         endOffset,
         position,
@@ -191,6 +224,24 @@ public final class LogState {
     // The source may have derived the header from a compacted log, with gaps below the start
     // offset.
     lastGapEndOffset = Math.max(lastGapEndOffset, startOffset);
+  }
+
+  /** Adds a chunk of the snapshot that is being received. */
+  public void applySnapshotChunk(SnapshotChunk chunk, long nowMillis) {
+    switch (chunk) {
+      case SnapshotChunk.Producers parts -> {
+        parts.decodeParts(nowMillis).forEach(producers::addPart);
+        spill = spill.withoutEndOffset();
+      }
+      case SnapshotChunk.End end -> {
+        if (isEmptyCopy()) {
+          epochs = new EpochHistory(end.precedingEpochs());
+          epochs.truncateTo(endOffset);
+        }
+        lastGapEndOffset = end.completeProducersOffset();
+        snapshot = snapshot.toInstalled();
+      }
+    }
   }
 
   /** Applies the type and value of a WAL entry. */
@@ -224,7 +275,12 @@ public final class LogState {
         unreadableEndOffset = 0;
       }
       case LOST_PRODUCERS -> lostSpillNumber = Math.max(lostSpillNumber, (int) value);
-      case DELETED_BATCH -> {}
+      case SNAPSHOT_START -> {
+        clearProducers();
+        snapshot = new SnapshotState(SnapshotState.Phase.RECEIVING, value);
+      }
+      case SNAPSHOT_ABANDONED -> abandonSnapshot();
+      case DELETED_BATCH, SNAPSHOT_CHUNK -> {}
       case DELETE, LOSS_ACKNOWLEDGED, FEATURE_LEVEL ->
           throw new InvariantViolationException(
               "entry type=%s applies to the store, not to a log".formatted(type));
@@ -307,7 +363,9 @@ public final class LogState {
             || (dirtyBytes > 0 && isOverdue)
             || (!hasUnreadableRange && tombstones.findExpiredOffset(policy) > 0);
     boolean awaitsRepair =
-        hasLostProducers() || (hasUnreadableRange && !policy.skipsUnreadableRanges());
+        hasLostProducers()
+            || snapshot.isReceiving()
+            || (hasUnreadableRange && !policy.skipsUnreadableRanges());
     return isDue
             && !awaitsRepair
             && targetOffset > Math.max(startOffset, findCompactionStartOffset())
@@ -371,12 +429,30 @@ public final class LogState {
     hasUnreadableRange = false;
     unreadableEndOffset = 0;
     epochs = new EpochHistory(List.of());
-    producers = new ProducerTable(List.of());
-    spill = SpillState.NONE;
+    clearProducers();
+    snapshot = SnapshotState.NONE;
     extents = List.of();
     tail = new TailIndex(offset);
     tombstones = TombstoneState.NONE;
     inheritedHorizon = 0;
+  }
+
+  /** Leaves in memory only the histories that are exact for this log. */
+  private void abandonSnapshot() {
+    if (snapshot.isReceiving()) {
+      clearProducers();
+    }
+    producers.removeProducersAfter(endOffset);
+    spill = spill.withoutEndOffset();
+    snapshot = new SnapshotState(SnapshotState.Phase.ABANDONED, endOffset);
+    lastGapEndOffset = endOffset;
+    // Batches below a snapshot were committed, and a rebuild reads them only from segments.
+    highWatermark = endOffset;
+  }
+
+  private void clearProducers() {
+    producers = new ProducerTable(List.of());
+    spill = SpillState.NONE;
     lastGapEndOffset = 0;
   }
 }

@@ -125,6 +125,14 @@ public final class ProducerHistory {
         Arrays.copyOfRange(fields, getArrayIndex(0), getArrayIndex(getBatchCount())));
   }
 
+  StoredProducer copyBatch(int index) {
+    return new StoredProducer(
+        getProducerId(),
+        getLastAppendMillis(),
+        getBaseSequence(index),
+        Arrays.copyOfRange(fields, getArrayIndex(index), getArrayIndex(index + 1)));
+  }
+
   long getProducerId() {
     return fields[startIndex + PRODUCER_ID];
   }
@@ -188,16 +196,6 @@ public final class ProducerHistory {
     return getEndOffset(getBatchCount() - 1);
   }
 
-  /** Returns the end of the last batch that ends at or below {@code maxOffset}, or -1. */
-  long findLastEndOffset(long maxOffset) {
-    for (int index = getBatchCount() - 1; index >= 0; index--) {
-      if (getEndOffset(index) <= maxOffset) {
-        return getEndOffset(index);
-      }
-    }
-    return -1;
-  }
-
   /** Requires {@link #ensureFreeCapacity}. */
   public void addBatch(ByteBuf batches, int batchIndex, long nowMillis) {
     int base = getArrayIndex(getBatchCount());
@@ -229,16 +227,11 @@ public final class ProducerHistory {
 
   /**
    * Writes what {@link #addBatch} reads, for each batch that ends at or below {@code endOffset} and
-   * is not obsolete. Those batches must be committed.
+   * is not obsolete, and removes the others. The written batches must be committed.
    */
   void writeHeaders(long endOffset, ByteBuf output) {
-    ProducerHistory part = fromStored(toStored());
-    part.truncateTo(endOffset);
-    part.removeObsoleteBatches(endOffset);
-    part.writeAllHeaders(output);
-  }
-
-  private void writeAllHeaders(ByteBuf output) {
+    truncateTo(endOffset);
+    removeObsoleteBatches(endOffset);
     for (int index = 0; index < getBatchCount(); index++) {
       int headerIndex = output.writerIndex();
       output
@@ -450,7 +443,7 @@ public final class ProducerHistory {
     return getField(index, BASE_OFFSET) + getLastOffsetDelta(index) + 1;
   }
 
-  private int getLeaderEpoch(int index) {
+  int getLeaderEpoch(int index) {
     return (int) (getField(index, LEADER_EPOCH_AND_DELTA) >> Integer.SIZE);
   }
 

@@ -1,27 +1,18 @@
 package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The idempotent producers of one partition, as far as they are in memory. */
 public final class ProducerTable {
-
-  /**
-   * The result of {@link #encodeHeaders} ends after this many headers, or after {@link
-   * #MIN_ENCODED_PRODUCER_COUNT} producers if that is later. It then has at most 1.3 MB.
-   */
-  public static final int MAX_ENCODED_COUNT = 5000;
-
-  private static final int MIN_ENCODED_PRODUCER_COUNT = 1000;
-  private static final int MAX_ENCODED_BYTES = MAX_ENCODED_COUNT * BatchHeader.SIZE_BYTES;
 
   private final ProducerArena producers = new ProducerArena();
 
@@ -71,22 +62,16 @@ public final class ProducerTable {
         : producers.viewHistories(ProducerHistory::toStored);
   }
 
-  /** Encodes the batches that end at or below {@code endOffset}, the latest writers' first. */
-  public byte[] encodeHeaders(long endOffset) {
-    List<ProducerHistory> histories = new ArrayList<>();
-    producers.forEach(histories::add);
-    histories.removeIf(history -> history.findLastEndOffset(endOffset) < 0);
-    histories.sort(
-        Comparator.comparingLong((ProducerHistory history) -> history.findLastEndOffset(endOffset))
-            .reversed());
-    ByteBuf headers = Unpooled.buffer();
-    for (int index = 0;
-        index < histories.size()
-            && (index < MIN_ENCODED_PRODUCER_COUNT || headers.writerIndex() < MAX_ENCODED_BYTES);
-        index++) {
-      histories.get(index).writeHeaders(endOffset, headers);
-    }
-    return ByteBufUtil.getBytes(headers);
+  /** Passes a copy of each history to {@code action}. */
+  public void forEachHistory(Consumer<StoredProducer> action) {
+    producers.forEach(history -> action.accept(history.toStored()));
+  }
+
+  /** Makes {@code part} the newest part of its producer's history. */
+  public void addPart(StoredProducer part) {
+    StoredProducer older = copyProducer(part.producerId());
+    ProducerHistory.restoreHistory(
+        older == null ? part : ProducerHistory.joinParts(older, part), producers);
   }
 
   /** Returns whether the header at {@code batchIndex} follows all known batches of its producer. */
@@ -110,6 +95,10 @@ public final class ProducerTable {
     history.ensureFreeCapacity(producers, highWatermark).addBatch(batches, batchIndex, nowMillis);
   }
 
+  void removeProducersAfter(long endOffset) {
+    producers.removeIf(history -> history.getLastEndOffset() > endOffset);
+  }
+
   void truncateTo(long endOffset) {
     producers.removeIf(
         history -> {
@@ -120,13 +109,14 @@ public final class ProducerTable {
 
   /**
    * Removes the producers whose last batch ends at or below {@code endOffset} and was appended
-   * before {@code cutoffMillis}, and returns whether there were any.
+   * before {@code cutoffMillis}, apart from {@code exemptIds}, and returns whether there were any.
    */
-  public boolean removeIdleProducers(long cutoffMillis, long endOffset) {
+  public boolean removeIdleProducers(long cutoffMillis, long endOffset, LongSet exemptIds) {
     return producers.removeIf(
         history ->
             history.getLastAppendMillis() < cutoffMillis
-                && history.getLastEndOffset() <= endOffset);
+                && history.getLastEndOffset() <= endOffset
+                && !exemptIds.contains(history.getProducerId()));
   }
 
   /** Keeps, of each producer's batches that end at or below {@code endOffset}, only the newest. */

@@ -2,7 +2,9 @@ package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,27 @@ public record StoredProducer(
   /** Returns whether all batches precede {@code sequence} of {@code producerEpoch}. */
   public boolean precedesSequence(short producerEpoch, int sequence) {
     return ProducerHistory.fromStored(this).precedesSequence(producerEpoch, sequence);
+  }
+
+  /** Writes a header without records for each batch that ends at or below {@code endOffset}. */
+  public void writeHeaders(long endOffset, ByteBuf output) {
+    ProducerHistory.fromStored(this).writeHeaders(endOffset, output);
+  }
+
+  /** Returns a part for each batch, which states nothing about earlier sequences. */
+  public List<StoredProducer> splitIntoBatches() {
+    return IntStream.range(0, getBatchCount())
+        .mapToObj(ProducerHistory.fromStored(this)::copyBatch)
+        .toList();
+  }
+
+  public int getLastLeaderEpoch() {
+    return ProducerHistory.fromStored(this).getLeaderEpoch(getBatchCount() - 1);
+  }
+
+  StoredProducer shiftTime(long deltaMillis) {
+    return new StoredProducer(
+        producerId, lastAppendMillis + deltaMillis, firstSequence, batchFields);
   }
 
   public int getBatchCount() {

@@ -3,6 +3,7 @@ package io.quorumlog.storage.state;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.storage.BatchHeader;
 import java.util.List;
 import java.util.UUID;
 
@@ -21,7 +22,7 @@ public final class WalEntry {
   /** The partition of an entry that concerns the whole store. */
   public static final PartitionId NO_PARTITION = new PartitionId(new UUID(0, 0), -1);
 
-  /** The kinds of entries. Only two have a payload. The codes are stored. */
+  /** The kinds of entries. Only three have a payload. The codes are stored. */
   public enum Type {
     /** The payload is one record batch, and the value is the high watermark before it. */
     BATCH(1),
@@ -40,6 +41,11 @@ public final class WalEntry {
     DELETED_BATCH(13),
     /** The value is the {@link SpillState#firstFileNumber} of the files that lack producers. */
     LOST_PRODUCERS(14),
+    /** Discards the producer state. The value is the offset of the snapshot that replaces it. */
+    SNAPSHOT_START(15),
+    /** The payload is one {@link SnapshotChunk}. */
+    SNAPSHOT_CHUNK(16),
+    SNAPSHOT_ABANDONED(17),
     /**
      * The value is the feature level of the later entries and files. A release without that level
      * stops here.
@@ -75,6 +81,16 @@ public final class WalEntry {
         .writeLong(partitionId.topicId().getLeastSignificantBits())
         .writeInt(partitionId.partitionIndex())
         .writeLong(value);
+  }
+
+  /** Returns how much of an entry replay needs: everything but a batch's records. */
+  public static int getReplayedBytes(ByteBuf entries, int entryIndex) {
+    return HEADER_BYTES
+        + Math.min(
+            entries.getInt(entryIndex + PAYLOAD_SIZE),
+            entries.getByte(entryIndex + TYPE) == Type.SNAPSHOT_CHUNK.code
+                ? SnapshotChunk.MAX_BYTES
+                : BatchHeader.SIZE_BYTES);
   }
 
   static PartitionId getPartitionId(ByteBuf entries, int entryIndex) {

@@ -2,7 +2,6 @@ package io.quorumlog.storage.wal;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.storage.state.WalEntry;
 import java.nio.ByteBuffer;
@@ -10,8 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Collects the entry headers and batch headers of one frame from its bytes. Replay needs nothing
- * else, so a frame can be applied atomically without holding its records in memory.
+ * Collects the entry headers, batch headers and snapshot chunks of one frame from its bytes. Replay
+ * needs nothing else, so a frame can be applied atomically without holding its records in memory.
  */
 public final class FrameHeaders {
   private static final int INITIAL_CAPACITY_BYTES = 1024;
@@ -67,7 +66,7 @@ public final class FrameHeaders {
         continue;
       }
       if (entryEndIndex > bytes.length) {
-        bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+        bytes = Arrays.copyOf(bytes, Math.max(entryEndIndex, 2 * bytes.length));
         view = Unpooled.wrappedBuffer(bytes);
       }
       int copiedBytes = Math.min(entryEndIndex - sizeBytes, endIndex - index);
@@ -87,21 +86,17 @@ public final class FrameHeaders {
       int payloadBytes = view.getInt(index + WalEntry.PAYLOAD_SIZE);
       replay.applyEntry(view, index, position);
       position += WalEntry.HEADER_BYTES + (long) payloadBytes;
-      index += getHeaderBytes(payloadBytes);
+      index += WalEntry.getReplayedBytes(view, index);
     }
   }
 
   private void completeHeader() {
     int payloadBytes = view.getInt(entryIndex + WalEntry.PAYLOAD_SIZE);
-    entryEndIndex = entryIndex + getHeaderBytes(payloadBytes);
+    entryEndIndex = entryIndex + WalEntry.getReplayedBytes(view, entryIndex);
     if (sizeBytes == entryEndIndex) {
-      bytesToSkip = WalEntry.HEADER_BYTES + payloadBytes - getHeaderBytes(payloadBytes);
+      bytesToSkip = WalEntry.HEADER_BYTES + payloadBytes - (entryEndIndex - entryIndex);
       entryIndex = sizeBytes;
       entryEndIndex = sizeBytes + WalEntry.HEADER_BYTES;
     }
-  }
-
-  static int getHeaderBytes(int payloadBytes) {
-    return WalEntry.HEADER_BYTES + Math.min(payloadBytes, BatchHeader.SIZE_BYTES);
   }
 }

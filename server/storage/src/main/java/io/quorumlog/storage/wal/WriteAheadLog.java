@@ -9,7 +9,6 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
-import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.state.WalEntry;
 import java.nio.ByteBuffer;
@@ -106,10 +105,10 @@ public final class WriteAheadLog {
     return position;
   }
 
-  /** Appends the batch header at {@code headerIndex} as a {@link WalEntry.Type#DELETED_BATCH}. */
-  public void appendDeletedBatch(PartitionId partitionId, ByteBuf headers, int headerIndex) {
-    appendHeader(WalEntry.Type.DELETED_BATCH, partitionId, 0, BatchHeader.SIZE_BYTES);
-    buffer.appendBytes(headers, headerIndex, BatchHeader.SIZE_BYTES);
+  /** Appends an entry without a value, whose payload is the readable bytes of {@code payload}. */
+  public void appendPayload(WalEntry.Type type, PartitionId partitionId, ByteBuf payload) {
+    appendHeader(type, partitionId, 0, payload.readableBytes());
+    buffer.appendBytes(payload, payload.readerIndex(), payload.readableBytes());
   }
 
   public WalBuffer getBuffer() {
@@ -222,8 +221,9 @@ public final class WriteAheadLog {
 
   private void appendHeader(
       WalEntry.Type type, PartitionId partitionId, long value, int payloadBytes) {
-    nextFrameHeaderBytes += FrameHeaders.getHeaderBytes(payloadBytes);
+
     WalEntry.writeHeader(entryHeader.clear(), type, partitionId, value, payloadBytes);
+    nextFrameHeaderBytes += WalEntry.getReplayedBytes(entryHeader, 0);
     buffer.appendBytes(entryHeader, 0, WalEntry.HEADER_BYTES);
   }
 

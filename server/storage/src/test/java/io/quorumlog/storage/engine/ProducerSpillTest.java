@@ -3,11 +3,14 @@ package io.quorumlog.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
+import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
@@ -15,13 +18,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** More producers than fit in a pool of 512 KiB. */
 class ProducerSpillTest {
@@ -32,15 +37,22 @@ class ProducerSpillTest {
 
   private record Append(int partitionIndex, TestBatch batch) {}
 
-  private final StoreHarness harness = new StoreHarness(1);
+  private StoreHarness harness;
   private final List<Append> appends = new ArrayList<>();
   private int producerCount;
 
   @BeforeEach
   void startStore() {
+    startStoreAtLevel(FeatureLevels.LATEST);
+  }
+
+  private void startStoreAtLevel(int featureLevel) {
+    harness = new StoreHarness(1);
     harness.setValue(StorageSettings.CACHE_BYTES, CACHE_BYTES);
     harness.setValue(StorageSettings.CHECKPOINT_BYTES, 1 << 20);
     harness.startStore();
+    harness.store.raiseFeatureLevel(featureLevel);
+    harness.syncStore();
   }
 
   @Test
@@ -132,15 +144,103 @@ class ProducerSpillTest {
   }
 
   @Test
-  void keepsRestoredProducerBelowTheSpilledOffset() {
-    runProducers(100);
-    TestBatch deleted = new TestBatch(0, 0, 1, (short) 0, 0, List.of(5L), 0);
-    harness.openLog(0).restoreProducerBatches(deleted.encode());
+  void installsSnapshotLargerThanMemory() {
+    appendFirstBatches(12_000);
+    harness.openLog(0).advanceStartOffset(11_990);
+    harness.simulator.addInvariantCheck(() -> assertThat(getUsedBytes()).isLessThan(POOL_BYTES));
 
-    for (int round = 0; round < 10; round++) {
-      assertThat(checkSequence(0, 1, 0)).isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
-      runProducers(50);
+    assertThat(harness.readChunks(harness.openLog(0).openSnapshot(0)))
+        .allMatch(chunk -> chunk.length < 32 << 10);
+    harness.copyLog(0, 1);
+
+    assertCopyRecognizesRetries(1);
+    harness.restartAfterPowerLoss();
+    assertCopyRecognizesRetries(1);
+  }
+
+  @Test
+  void snapshotIsUnaffectedByLaterAppendsAndMerges() {
+    appendBatch(0, 1, 0);
+    runProducers(100);
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    List<String> paths = harness.listPaths(FileNames.PRODUCERS_PREFIX);
+    StateSnapshot snapshot = harness.openLog(0).openSnapshot(0);
+
+    for (int sequence = 1; sequence < 10; sequence++) {
+      appendBatch(0, 1, sequence);
     }
+    runProducers(600);
+    harness.waitForCheckpoint();
+    harness.installSnapshot(snapshot, harness.openLog(PARTITION_COUNT));
+
+    assertThat(checkSequence(PARTITION_COUNT, 1, 0))
+        .isEqualTo(new SequenceCheck.Duplicate(0, 1, 5));
+    assertThat(checkSequence(PARTITION_COUNT, 1, 1)).isEqualTo(ACCEPTED);
+    harness.waitForCheckpoint();
+    assertThat(harness.listPaths(FileNames.PRODUCERS_PREFIX)).doesNotContainAnyElementsOf(paths);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void needsSnapshotAcrossRestartsUntilLogReachesIt(boolean writesCheckpoints) {
+    appendSequences(0, 3);
+    List<byte[]> chunks = harness.readChunks(harness.openLog(0).openSnapshot(0));
+    List<Consumer<PartitionLog>> steps = new ArrayList<>();
+    chunks.forEach(chunk -> steps.add(copy -> copy.addSnapshotChunk(chunk)));
+    steps.add(copy -> copy.appendBatches(harness.readAll(harness.openLog(0))));
+    harness.openLog(1).startSnapshot(3);
+
+    for (Consumer<PartitionLog> step : steps) {
+      assertThat(harness.openLog(1).needsSnapshot()).isTrue();
+      step.accept(harness.openLog(1));
+      harness.syncStore();
+      if (writesCheckpoints) {
+        harness.waitForCheckpoint();
+      }
+      harness.restartAfterPowerLoss();
+    }
+
+    assertThat(harness.openLog(1).needsSnapshot()).isFalse();
+    assertThat(checkSequence(1, 1, 3)).isEqualTo(ACCEPTED);
+    harness.openLog(1).truncateTo(2);
+    assertThat(harness.openLog(1).needsSnapshot()).isTrue();
+  }
+
+  @Test
+  void abandonedSnapshotReportsNoDuplicateOfBatchThatLogLacks() {
+    appendFirstBatches(3_000);
+    harness.openLog(0).advanceStartOffset(1_000);
+    PartitionLog copy = harness.openLog(1);
+    copy.resetTo(1_000);
+    harness.installSnapshot(harness.openLog(0).openSnapshot(0), copy);
+    appends.subList(1_000, 1_010).forEach(append -> copy.appendBatches(append.batch().encode()));
+    List<Append> missing = List.copyOf(appends.subList(1_010, 3_000));
+
+    copy.abandonSnapshot();
+
+    assertThat(missing)
+        .map(append -> harness.checkSequence(copy, append.batch()))
+        .containsOnly(new SequenceCheck.NotInMemory());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      copy.requestProducerRebuild(false);
+      harness.waitForCheckpoint();
+    }
+    assertThat(missing)
+        .map(append -> harness.checkSequence(copy, append.batch()))
+        .containsOnly(ACCEPTED);
+    appends.subList(1_010, 3_000).clear();
+    assertCopyRecognizesRetries(1);
+  }
+
+  @Test
+  void emptyCopyKnowsTheLeaderEpochOfDeletedBatches() {
+    appendSequences(0, 3);
+    harness.openLog(0).advanceStartOffset(3);
+
+    harness.copyLog(0, 1);
+
+    assertThat(harness.openLog(1).findEpochEnd(0)).isEqualTo(new ReadableLog.EpochEnd(0, 3));
   }
 
   @Test
@@ -152,16 +252,10 @@ class ProducerSpillTest {
     PartitionLog log = harness.openLog(0);
     harness.disk.failNext(SimulatedDisk.Operation.READ, 1);
 
-    assertThat(
-            harness.<byte[]>waitForResult(
-                callback -> log.encodeProducerBatches(log.getEndOffset(), callback)))
-        .isNull();
+    assertThat(harness.readChunks(log.openSnapshot(0))).isNull();
 
     assertThat(log.hasLostProducers()).isFalse();
-    assertThat(
-            harness.<byte[]>waitForResult(
-                callback -> log.encodeProducerBatches(log.getEndOffset(), callback)))
-        .isNotEmpty();
+    assertThat(harness.readChunks(log.openSnapshot(0))).isNotEmpty();
   }
 
   @Test
@@ -172,14 +266,7 @@ class ProducerSpillTest {
     harness.waitForCheckpoint();
     harness.restartAfterPowerLoss();
     appendBatch(0, 1, 2);
-    long endOffset = harness.openLog(0).getEndOffset();
-
-    byte[] headers =
-        harness.waitForResult(
-            callback -> harness.openLog(0).encodeProducerBatches(endOffset, callback));
-    PartitionLog copy = harness.openLog(PARTITION_COUNT);
-    copy.resetTo(endOffset);
-    copy.restoreProducerBatches(Unpooled.wrappedBuffer(headers));
+    PartitionLog copy = copyWithoutBatches(0, PARTITION_COUNT);
 
     assertThat(appends)
         .filteredOn(append -> append.partitionIndex() == 0)
@@ -353,16 +440,16 @@ class ProducerSpillTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A rebuild skips the placeholder of a batch that a restart may restore",
-      withExceptions = AssertionError.class)
   void acceptsNoRetryOfSkippedBatchBeforeItIsRestored() {
     TestBatch skippedBatch = skipBatchAndLoseProducerFiles();
 
     harness.openLog(0).requestProducerRebuild(true);
     harness.waitForCheckpoint();
 
-    assertThat(harness.checkSequence(harness.openLog(0), skippedBatch)).isNotEqualTo(ACCEPTED);
+    assertThat(harness.checkSequence(harness.openLog(0), skippedBatch))
+        .isEqualTo(
+            new SequenceCheck.Duplicate(skippedBatch.baseOffset(), skippedBatch.getEndOffset(), 5));
+    assertThat(harness.openLog(0).hasLostProducers()).isFalse();
   }
 
   @Test
@@ -396,19 +483,20 @@ class ProducerSpillTest {
   }
 
   @Test
-  void badSectorsInProducerFilesAreDamageAndBlockNoCopy() {
+  void badSectorsInProducerFilesAreDamageAndBlockSnapshotsUntilTheRebuild() {
     runProducers(100);
     harness.waitForCheckpoint();
     harness.restartAfterPowerLoss();
     harness.listPaths(FileNames.PRODUCERS_PREFIX).forEach(this::markAllSectorsBad);
     PartitionLog log = harness.openLog(0);
 
-    assertThat(
-            harness.<byte[]>waitForResult(
-                callback -> log.encodeProducerBatches(log.getEndOffset(), callback)))
-        .isNotNull();
-
+    assertThat(harness.readChunks(log.openSnapshot(0))).isNull();
     assertThat(log.hasLostProducers()).isTrue();
+    log.requestProducerRebuild(false);
+    // Each read of a bad sector is retried for seconds.
+    harness.simulator.runFor(Duration.ofMinutes(2));
+    harness.copyLog(0, PARTITION_COUNT);
+    assertCopyRecognizesRetries(PARTITION_COUNT);
   }
 
   @Test
@@ -421,16 +509,41 @@ class ProducerSpillTest {
         appendBatch(0, producerId, sequence);
       }
     }
-    long startOffset = harness.openLog(0).getEndOffset();
-
-    byte[] headers =
-        harness.waitForResult(
-            callback -> harness.openLog(0).encodeProducerBatches(startOffset, callback));
-    harness.openLog(0).resetTo(startOffset);
-    harness.openLog(0).restoreProducerBatches(Unpooled.wrappedBuffer(headers));
+    copyWithoutBatches(0, 1);
 
     appends.removeIf(append -> append.batch().baseSequence() < 2);
-    assertRetriesAreDuplicates();
+    assertCopyRecognizesRetries(1);
+  }
+
+  @Test
+  void storesProducersOfDeletedBatchesAtLevel5() {
+    startStoreAtLevel(5);
+    appendSequences(2, 10);
+    producerCount = 1;
+    appendFirstBatches(6_000);
+
+    copyWithoutBatches(0, 1);
+    harness.syncStore();
+    harness.restartAfterPowerLoss();
+
+    assertFirstStoredSequence(2);
+    assertCopyRecognizesRetries(1);
+  }
+
+  @Test
+  void rebuildWaitsForRestoreOfSkippedBatchAtLevel5() {
+    startStoreAtLevel(5);
+    TestBatch skippedBatch = skipBatchAndLoseProducerFiles();
+
+    harness.openLog(0).requestProducerRebuild(true);
+    harness.waitForCheckpoint();
+
+    assertThat(harness.checkSequence(harness.openLog(0), skippedBatch))
+        .isEqualTo(new SequenceCheck.NotInMemory());
+    restoreSkippedBatch();
+    rebuildProducers(true);
+    assertThat(harness.checkSequence(harness.openLog(0), skippedBatch))
+        .isInstanceOf(SequenceCheck.Duplicate.class);
   }
 
   @Test
@@ -444,7 +557,7 @@ class ProducerSpillTest {
     assertThat(harness.listPaths(FileNames.PRODUCERS_PREFIX)).isEmpty();
   }
 
-  /** A replica that copies the compacted log learns its producers from the batches' headers. */
+  /** A rebuild, or a copy without a snapshot, learns its producers from the batches' headers. */
   @Test
   void keepsHeaderOfSpilledProducerInCompactedLog() {
     PartitionLog log = harness.openLog(0);
@@ -474,7 +587,7 @@ class ProducerSpillTest {
     appendSequences(0, 8);
     compactFirstLog();
 
-    harness.openLog(1).appendBatches(harness.readAll(harness.openLog(0)));
+    harness.copyLog(0, 1);
 
     assertThat(checkSequence(1, 1, 1)).isEqualTo(new SequenceCheck.OldDuplicate());
   }
@@ -484,7 +597,7 @@ class ProducerSpillTest {
     appendSequences(2, 10);
     compactFirstLog();
 
-    harness.openLog(1).appendBatches(harness.readAll(harness.openLog(0)));
+    harness.copyLog(0, 1);
 
     assertFirstStoredSequence(2);
   }
@@ -492,12 +605,7 @@ class ProducerSpillTest {
   @Test
   void copyOfTrimmedLogRecognizesRetryBeforeTheLastFiveBatches() {
     appendSequences(2, 10);
-    PartitionLog copy = harness.openLog(1);
-    copy.resetTo(8);
-
-    byte[] headers =
-        harness.waitForResult(callback -> harness.openLog(0).encodeProducerBatches(8, callback));
-    copy.restoreProducerBatches(Unpooled.wrappedBuffer(headers));
+    copyWithoutBatches(0, 1);
 
     assertFirstStoredSequence(2);
     harness.syncStore();
@@ -506,7 +614,6 @@ class ProducerSpillTest {
   }
 
   @Test
-  @ExpectedToFail("only an emptied header can carry the first sequence, and the producer has none")
   void copyOfCompactedLogRecognizesOldRetryIfTheLastFiveBatchesKeepTheirRecords() {
     appendSequences(0, 3);
     appendKeyedBatch(2, 0, new byte[1]);
@@ -515,7 +622,7 @@ class ProducerSpillTest {
     }
     compactFirstLog();
 
-    harness.openLog(1).appendBatches(harness.readAll(harness.openLog(0)));
+    harness.copyLog(0, 1);
 
     assertThat(checkSequence(1, 1, 1)).isEqualTo(new SequenceCheck.OldDuplicate());
   }
@@ -538,13 +645,7 @@ class ProducerSpillTest {
   @Test
   void secondCopyLetsExpiredProducerContinueAfterItsBatchIsDeleted() {
     copyCompactedLogOfExpiredProducer();
-    long startOffset = harness.openLog(1).getEndOffset();
-    byte[] headers =
-        harness.waitForResult(
-            callback -> harness.openLog(1).encodeProducerBatches(startOffset, callback));
-
-    harness.openLog(2).resetTo(startOffset);
-    harness.openLog(2).restoreProducerBatches(Unpooled.wrappedBuffer(headers));
+    copyWithoutBatches(1, 2);
 
     assertThat(checkSequence(2, 1, 3)).isEqualTo(new SequenceCheck.UnknownProducer());
     harness.syncStore();
@@ -570,7 +671,6 @@ class ProducerSpillTest {
     appendKeyedBatch(2, 0, new byte[1]);
     compactFirstLog();
     assertThat(checkSequence(0, 1, 3)).isEqualTo(new SequenceCheck.UnknownProducer());
-
     harness.openLog(1).appendBatches(harness.readAll(harness.openLog(0)));
   }
 
@@ -686,6 +786,31 @@ class ProducerSpillTest {
     log.appendBatches(batch.encode());
     log.advanceHighWatermark(log.getEndOffset());
     appends.add(new Append(partitionIndex, batch));
+  }
+
+  private void appendFirstBatches(int count) {
+    for (int index = 0; index < count; index++) {
+      harness.simulator.waitUntil("appends are accepted", harness.store::isAcceptingAppends);
+      appendBatch(0, ++producerCount, 0);
+    }
+  }
+
+  private PartitionLog copyWithoutBatches(int sourceIndex, int targetIndex) {
+    PartitionLog source = harness.openLog(sourceIndex);
+    source.advanceHighWatermark(source.getEndOffset());
+    source.advanceStartOffset(source.getEndOffset());
+    harness.copyLog(sourceIndex, targetIndex);
+    return harness.openLog(targetIndex);
+  }
+
+  private void assertCopyRecognizesRetries(int copyIndex) {
+    for (Append append : appends) {
+      TestBatch batch = append.batch();
+      if (append.partitionIndex() == 0) {
+        assertThat(harness.checkSequence(harness.openLog(copyIndex), batch))
+            .isEqualTo(new SequenceCheck.Duplicate(batch.baseOffset(), batch.getEndOffset(), 5));
+      }
+    }
   }
 
   private void assertRetriesAreDuplicates() {

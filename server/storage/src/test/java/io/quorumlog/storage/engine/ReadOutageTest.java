@@ -147,6 +147,29 @@ class ReadOutageTest {
   }
 
   @Test
+  void keepsSizeOfLogWhoseSkippedBatchesAreRestoredOneByOne() {
+    List<TestBatch> batches = harness.appendSynced(0, 6, 100);
+    long expectedBytes = harness.openLog(0).getSizeBytes();
+    String path = markBadWalSector();
+    harness.disk.markBadSector(path, WalSector.PAGE_BYTES);
+    harness.openLog(0).advanceHighWatermark(6);
+    // Each read of a bad sector is retried for seconds.
+    harness.simulator.runFor(Duration.ofMinutes(2));
+
+    clearBadSectors();
+    harness.disk.markBadSector(path, WalSector.PAGE_BYTES);
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.simulator.getEventCount("storage.skipped_data_restored")).isOne();
+    assertThat(harness.readAll(harness.openLog(0))).isNull();
+    assertThat(harness.openLog(0).getSizeBytes()).isEqualTo(expectedBytes);
+    clearBadSectors();
+    harness.restartAfterPowerLoss();
+    harness.assertContents(0, batches);
+    assertThat(harness.openLog(0).getSizeBytes()).isEqualTo(expectedBytes);
+  }
+
+  @Test
   void startUpRetainsWalFileWithBadSector() {
     harness.appendSynced(0, 3, 100);
     String path = markBadWalSector();

@@ -16,6 +16,7 @@ import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
+import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
@@ -159,6 +160,35 @@ final class StoreHarness {
                 log.checkSequenceOnDisk(
                     producerId, producerEpoch, baseSequence, lastSequence, callback))
         : check;
+  }
+
+  /** Returns the chunks of {@code snapshot}, or null if one cannot be read, and closes it. */
+  @Nullable List<byte[]> readChunks(StateSnapshot snapshot) {
+    List<byte[]> chunks = new ArrayList<>();
+    while (snapshot.hasMoreChunks() && !chunks.contains(null)) {
+      chunks.add(waitForResult(snapshot::readChunk));
+    }
+    snapshot.close();
+    return chunks.contains(null) ? null : chunks;
+  }
+
+  /** Passes {@code snapshot} to {@code target} with the flow control of a link. */
+  void installSnapshot(StateSnapshot snapshot, PartitionLog target) {
+    target.startSnapshot(snapshot.getOffset());
+    for (byte[] chunk : readChunks(snapshot)) {
+      simulator.waitUntil("producers are accepted", store::isAcceptingNewProducers);
+      target.addSnapshotChunk(chunk);
+    }
+  }
+
+  /** Copies a log as a new replica does. */
+  void copyLog(int sourceIndex, int targetIndex) {
+    PartitionLog source = openLog(sourceIndex);
+    PartitionLog target = openLog(targetIndex);
+    target.resetTo(source.getStartOffset());
+    installSnapshot(source.openSnapshot(0), target);
+    target.appendBatches(readAll(source));
+    target.advanceHighWatermark(source.getHighWatermark());
   }
 
   long sumFileBytes(String prefix) {

@@ -93,6 +93,9 @@ final class ReplicaObserver implements Replica.Listener {
     if (log.getEndOffset() < committedOffset || !committedLog.matchesLastRecord(log)) {
       return "has endOffset=%d, lastEpoch=%d".formatted(log.getEndOffset(), log.getLastEpoch());
     }
+    if (log.needsSnapshot()) {
+      return "lacks a state snapshot";
+    }
     if (!isInSync && synced.damaged()) {
       // The repair is unsynced. A probe waits for the sync, and a restart finds the log damaged.
       return null;

@@ -5,6 +5,7 @@ import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.replica.ProducerAgreement;
 import io.quorumlog.simulation.replica.ReplicaInvariants;
 import io.quorumlog.simulation.run.fault.ControllerDataLoss;
 import io.quorumlog.simulation.run.fault.FaultScheduler;
@@ -153,6 +154,8 @@ final class SeededRun {
     if (cleanupTopic != null) {
       cleanupTopic.checkReplicas();
     }
+    partitions.forEach(new ProducerAgreement(cluster)::checkPartition);
+
     // Only leaders serve reads, so a follower's divergence shows only after a failover.
     LOG.info("Crashing the leader of {} to read from a follower", partitions.getFirst());
     cluster.waitUntilConverged();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulation.check.Observation;
 import io.quorumlog.simulation.client.ProducerBatch;
+import io.quorumlog.simulation.replica.ProducerAgreement;
+import io.quorumlog.storage.PartitionLog;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -13,6 +15,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Producers whose state the brokers have evicted from memory. */
 class SpilledProducerTest {
   private static final int PRODUCER_COUNT = 300;
+
+  /** More than one chunk holds. */
+  private static final int SNAPSHOT_PRODUCER_COUNT = 1100;
 
   private final Scenario scenario =
       new Scenario(
@@ -122,6 +127,74 @@ class SpilledProducerTest {
     for (int id = 0; id < PRODUCER_COUNT; id++) {
       assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
     }
+  }
+
+  @Test
+  void replicaThatCrashesDuringSnapshotJoinsIsrWithAllProducers() {
+    List<ProducerBatch> batches = produceFirstBatches(0, SNAPSHOT_PRODUCER_COUNT);
+    interruptSnapshotToSecondBroker();
+    List.of(3, 1).forEach(scenario::crashAndFence);
+
+    scenario.startBrokers(2);
+    scenario.assertStaysLeaderless();
+    assertThat(getPartitionLog(2).needsSnapshot()).isTrue();
+    scenario.simulator.addInvariantCheck(
+        () ->
+            assertThat(scenario.getState().isInSync(2) && getPartitionLog(2).needsSnapshot())
+                .isFalse());
+    scenario.startBrokers(1, 3);
+    new ProducerAgreement(scenario.cluster).checkPartition(scenario.partition);
+
+    List.of(3, 1).forEach(scenario::crashAndFence);
+    assertThat(scenario.waitForLeaderOtherThan(1)).isEqualTo(2);
+    scenario.startBrokers(3);
+    scenario.waitForIsr(2, 3);
+    for (int id = 0; id < SNAPSHOT_PRODUCER_COUNT; id += 50) {
+      assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void uncleanLeaderWithIncompleteSnapshotRebuildsItsProducers() {
+    produceFirstBatches(0, SNAPSHOT_PRODUCER_COUNT);
+    interruptSnapshotToSecondBroker();
+    List.of(3, 1).forEach(scenario::crashAndFence);
+    List.of(3, 1).forEach(brokerId -> scenario.getDisk(brokerId).wipe());
+    scenario.startBrokers(1, 2, 3);
+    scenario.assertStaysLeaderless();
+
+    scenario.electUncleanLeaders(2);
+
+    assertThat(scenario.waitForLeader()).isEqualTo(2);
+    assertThat(produceWithRetries(createBatch(SNAPSHOT_PRODUCER_COUNT, 0)))
+        .isEqualTo(SNAPSHOT_PRODUCER_COUNT);
+    assertThat(scenario.getEventCount("storage.producers_rebuilt")).isOne();
+    new ProducerAgreement(scenario.cluster).checkPartition(scenario.partition);
+  }
+
+  /**
+   * Deletes all records, so that only the snapshot distinguishes broker 2's log from the others.
+   */
+  private void interruptSnapshotToSecondBroker() {
+    scenario.client.deleteRecords(1, scenario.partition, SNAPSHOT_PRODUCER_COUNT, _ -> {});
+    scenario.cluster.waitUntil(
+        "the records are deleted", () -> scenario.getLog(3).getStartOffset() > 0);
+    scenario.crashAndFence(2);
+    scenario.getDisk(2).wipe();
+    scenario.startBrokers(2);
+    scenario.waitForReplica(2);
+    var store = scenario.cluster.getBroker(2).findBrokerNode().getLogStore();
+    scenario.cluster.waitUntil("the snapshot has started", getPartitionLog(2)::needsSnapshot);
+    scenario.cutLink(1, 2);
+    scenario.network.resetConnections(scenario.getMachine(1), scenario.getMachine(2));
+    long position = store.getAppendedPosition();
+    scenario.cluster.waitUntil("its start is synced", () -> store.getSyncedPosition() >= position);
+    scenario.getMachine(2).crash();
+    scenario.network.heal();
+  }
+
+  private PartitionLog getPartitionLog(int brokerId) {
+    return (PartitionLog) scenario.getLog(brokerId);
   }
 
   private List<ProducerBatch> produceFirstBatches(int firstProducerId, int producerCount) {

@@ -6,6 +6,7 @@ import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation;
 import io.quorumlog.simulation.client.AdminRequests;
+import io.quorumlog.simulation.replica.ProducerAgreement;
 import io.quorumlog.simulation.replica.ReplicaReader;
 import io.quorumlog.simulation.run.fault.DataLossFaults;
 import io.quorumlog.simulation.run.plan.RunPlan;
@@ -188,6 +189,7 @@ public final class CleanupTopic {
   /** Checks every replica's records, and all earlier reads. The workloads must have stopped. */
   public void checkReplicas() {
     partitions.forEach(new ReplicaReader(cluster)::recordReplicas);
+    partitions.forEach(new ProducerAgreement(cluster)::checkPartition);
     if (recreator != null) {
       recreator.checkReplicas();
     }

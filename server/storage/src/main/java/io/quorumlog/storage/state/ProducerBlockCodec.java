@@ -1,20 +1,18 @@
-package io.quorumlog.storage.producer;
+package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.Varints;
-import io.quorumlog.storage.state.ProducerHistory;
-import io.quorumlog.storage.state.StoredProducer;
 
 /**
  * Encodes or decodes the entries of one block in order. Most values are varints of their difference
  * from the previous entry or batch, so a producer with one batch takes about ten bytes.
  */
-final class ProducerBlockCodec {
+public final class ProducerBlockCodec {
   private final long[] previousBatch = new long[ProducerHistory.FIELD_COUNT];
   private long previousProducerId;
   private long previousAppendMillis;
 
-  void encodeEntry(StoredProducer producer, ByteBuf output) {
+  public void encodeEntry(StoredProducer producer, ByteBuf output) {
     Varints.writeLong(output, producer.producerId() - previousProducerId);
     Varints.writeLong(output, producer.lastAppendMillis() - previousAppendMillis);
     Varints.writeLong(output, producer.firstSequence());
@@ -29,7 +27,7 @@ final class ProducerBlockCodec {
     }
   }
 
-  StoredProducer decodeEntry(ByteBuf input) {
+  public StoredProducer decodeEntry(ByteBuf input) {
     previousProducerId += Varints.readLong(input);
     previousAppendMillis += Varints.readLong(input);
     int firstSequence = Varints.readInt(input);
