@@ -13,6 +13,10 @@ client and broker at the same next sequence. No stored format changes. The compa
 A model's review found that Sarama can appear so too, and applies its interceptors again at a retry, which would then be stored twice. Until 2025 it set a batch's first timestamp
 but not its maximum, so such batches are not compared. Nor are those of a client id that starts with `sarama`, its default. That is tested with constructed batches only.
 
+A recent Sarama with its own client id still had a changed retry stored twice. Its Produce requests equal those of KafkaJS, and this file first concluded that nothing distinguishes them.
+Their InitProducerId requests differ: Sarama's source leaves the transaction timeout of an idempotent producer at 0, and KafkaJS sends 60,000. That request can reach any broker, so the
+answer carries the result: such a client gets producer epoch 1, and only batches of epoch 0 are compared. KafkaJS never raises its epoch. A setting was rejected, because either default is wrong for one client.
+
 Deleted and compacted records first counted as equal, so that a true retry was not stored again. A batch that differed only in those was lost. They now count as different.
 A stored digest of each recent batch would be exact, but would enlarge every producer's state for one client's defect.
 
@@ -33,7 +37,6 @@ A refusal also rolls back the request's other partitions, so two sends could blo
 
 - The client retries the displaced batch with a new number, so it is stored twice. It cannot be told from a new batch with equal records.
 - A true retry is stored again if records of its first attempt have been removed.
-- So is a changed retry of a recent Sarama with its own client id and no software name. Nothing distinguishes it from a new KafkaJS batch, and a duplicate is better than a loss.
 - A batch with another record count, or with the numbers of a batch before the last, gets a sequence error. Storing it would move the next sequence, although the batch may come from an abandoned connection.
 
 **Cost.** Such a client's retry of a stored batch needs a read and a worker's task, one at a time per broker. It gets a retriable error while that batch is unreadable.

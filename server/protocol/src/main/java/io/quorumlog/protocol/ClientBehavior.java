@@ -41,9 +41,18 @@ public enum ClientBehavior {
         : UNNAMED;
   }
 
+  /**
+   * Returns the epoch of a new idempotent producer. Only InitProducerId distinguishes every Sarama
+   * from KafkaJS: Sarama leaves {@code transactionTimeoutMillis} at 0. The epoch carries that to
+   * each leader, because KafkaJS never raises its own.
+   */
+  public short selectFirstProducerEpoch(int transactionTimeoutMillis) {
+    return (short) (this == UNNAMED && transactionTimeoutMillis == 0 ? 1 : 0);
+  }
+
   /** Whether the sequence numbers of a failed request go to the producer's next batches. */
-  public boolean reusesSequences() {
-    return this == KAFKAJS;
+  public boolean reusesSequences(short producerEpoch) {
+    return this == KAFKAJS && producerEpoch == 0;
   }
 
   /** Whether the producer repeats all batches of a request if one is refused. */

@@ -50,7 +50,8 @@ public final class ProducerIdHandler {
           .setProducerId(
               Math.multiplyExact(brokerEpoch, 1L << COUNTER_BITS)
                   + Integer.toUnsignedLong(firstCounter + (int) issuedIdCount++))
-          .setProducerEpoch((short) 0);
+          .setProducerEpoch(
+              context.getClientBehavior().selectFirstProducerEpoch(request.transactionTimeoutMs()));
     }
     context.sendResponse(response);
   }

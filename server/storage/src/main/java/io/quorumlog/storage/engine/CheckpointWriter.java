@@ -289,7 +289,6 @@ final class CheckpointWriter {
           .forEach(generation -> badSectorFileNames.add(FileNames.getFrameFileName(generation)));
     }
     if (!badSectorFileNames.isEmpty() || skippedSuffix != null) {
-
       new SkippedData(
               List.copyOf(badSectorFileNames),
               SkippedProducers.addProducers(

@@ -221,7 +221,6 @@ public final class WriteAheadLog {
 
   private void appendHeader(
       WalEntry.Type type, PartitionId partitionId, long value, int payloadBytes) {
-
     WalEntry.writeHeader(entryHeader.clear(), type, partitionId, value, payloadBytes);
     nextFrameHeaderBytes += WalEntry.getReplayedBytes(entryHeader, 0);
     buffer.appendBytes(entryHeader, 0, WalEntry.HEADER_BYTES);

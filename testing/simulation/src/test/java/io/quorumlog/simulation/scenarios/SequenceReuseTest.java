@@ -22,6 +22,8 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaA
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -51,6 +53,7 @@ class SequenceReuseTest {
   private Compression compression = Compression.NONE;
   private String topicName = scenario.partition.topic();
   private long producerId = 7;
+  private short producerEpoch;
   private long timestampMillis = 1;
 
   @BeforeEach
@@ -122,6 +125,27 @@ class SequenceReuseTest {
     assertThat(produceBatch(0, "a=2")).isZero();
     deleteRecordsBefore(1);
     assertThat(produceBatch(0, "a=3")).isZero();
+  }
+
+  /** Sarama requests its producer id without a transaction timeout, and KafkaJS with one. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "60000, 1"})
+  void comparesRetryOnlyIfInitProducerIdMayBeFromKafkaJs(int timeoutMillis, long expectedOffset) {
+    var request =
+        new InitProducerIdRequestData()
+            .setTransactionalId(null)
+            .setTransactionTimeoutMs(timeoutMillis);
+    InitProducerIdResponseData identity =
+        scenario
+            .<InitProducerIdResponseData>callClient(
+                callback ->
+                    client.sendRequest(2, request, 1, InitProducerIdResponseData.class, callback))
+            .getResult();
+    producerId = identity.producerId();
+    producerEpoch = identity.producerEpoch();
+
+    assertThat(produceBatch(0, "a=1")).isZero();
+    assertThat(produceBatch(0, "a=2")).isEqualTo(expectedOffset);
   }
 
   @Test
@@ -321,7 +345,7 @@ class SequenceReuseTest {
                         fields[1].getBytes(StandardCharsets.UTF_8)))
             .toArray(SimpleRecord[]::new);
     return MemoryRecords.withIdempotentRecords(
-        compression, producerId, (short) 0, baseSequence, records);
+        compression, producerId, producerEpoch, baseSequence, records);
   }
 
   /** Sends each batch to the partition with its index. */
