@@ -136,7 +136,11 @@ public final class BrokerNode implements Node {
             ClusterImages.createEmptyForBroker(brokerId));
     metadata.addListener(
         ListenerStage.FEATURE_LEVEL,
-        delta -> store.raiseFeatureLevel(delta.image().getFeatures().level()));
+        delta -> {
+          int level = delta.image().getFeatures().level();
+          runtime.setFeatureLevel(level);
+          store.raiseFeatureLevel(level);
+        });
     security = new ClientSecurity(runtime, loop, settings, metadata);
     Observer observer = RaftObserver.start(runtime, settings, identity, loop, metadata);
     ControllerSession session =

@@ -1,6 +1,7 @@
 package io.quorumlog.controllerclient;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
@@ -55,10 +56,13 @@ public record IsrProposal(
    */
   public enum Outcome {
     /** The change is committed. */
+    @WireTag(0)
     COMMITTED,
     /** The partition has changed since, possibly by an earlier attempt of this proposal. */
+    @WireTag(1)
     SUPERSEDED,
     /** The change is refused, and no attempt of it has committed or can commit later. */
+    @WireTag(2)
     REFUSED
   }
 }

@@ -18,6 +18,7 @@ import io.quorumlog.controller.liveness.NodeHeaps;
 import io.quorumlog.controller.load.LoadReports;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataLoader;
 import io.quorumlog.metadata.MetadataView;
@@ -89,6 +90,9 @@ public final class ControllerNode implements Node {
     this.balancer =
         new BalancerService(loadReports, settings, TopicSettings.parsePlacement(settings), heaps);
     MetadataLoader loader = new MetadataLoader(loop, NodeSettings.getSupportedLevels(settings));
+    loader.addListener(
+        ListenerStage.FEATURE_LEVEL,
+        delta -> runtime.setFeatureLevel(delta.image().getFeatures().level()));
     loader.addListener(this::handleDelta);
     LivenessMonitor liveness =
         new LivenessMonitor(

@@ -2,6 +2,7 @@ package io.quorumlog.metadata;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.wire.WireTag;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -92,8 +93,11 @@ public record BrokerRegistration(
 
   /** Only an active broker may join an ISR. */
   public enum State {
+    @WireTag(0)
     FENCED,
+    @WireTag(1)
     ACTIVE,
+    @WireTag(2)
     SHUTTING_DOWN
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.wire.WireTag;
 import java.util.Comparator;
 import java.util.Objects;
 
@@ -7,17 +8,22 @@ import java.util.Objects;
 public record ClientQuota(Key key, long bytesPerSecond) {
   /** The direction of the limited traffic. */
   public enum Kind {
+    @WireTag(0)
     PRODUCE,
+    @WireTag(1)
     FETCH
   }
 
   /** How a quota selects users or client ids, in Kafka's order of precedence. */
   public enum Match {
     /** The one with the given name. */
+    @WireTag(0)
     NAMED,
     /** Each one separately. */
+    @WireTag(1)
     DEFAULT,
     /** All together. */
+    @WireTag(2)
     ABSENT
   }
 

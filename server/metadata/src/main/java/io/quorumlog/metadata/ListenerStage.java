@@ -2,7 +2,7 @@ package io.quorumlog.metadata;
 
 /** A broker's metadata listeners, in the order in which they see each change. */
 public enum ListenerStage {
-  /** The store adopts the feature level before anything of that level is written. */
+  /** The runtime and the store adopt the feature level before anything of that level is written. */
   FEATURE_LEVEL,
   /** Credentials, ACLs and quotas apply before any request that the change releases. */
   CLIENT_SECURITY,
@@ -20,6 +20,6 @@ public enum ListenerStage {
   CLIENT_GATE,
   /** The session reports the applied offset to the controllers, and checks its registration. */
   CONTROLLER_SESSION,
-  /** Listeners that no other relies on, and all listeners of a controller. */
+  /** Listeners that no other relies on, and the other listeners of a controller. */
   UNORDERED
 }

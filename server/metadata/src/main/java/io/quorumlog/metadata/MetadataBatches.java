@@ -1,6 +1,7 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.EnumCodes;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
@@ -10,9 +11,12 @@ import io.quorumlog.metadata.MetadataRecord.ChangePartitions;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The payload of a metadata log entry: its feature level, a format version, a count, and the
@@ -26,8 +30,9 @@ public final class MetadataBatches {
   private static final int ADD_PARTITIONS_TAG = getTag(AddPartitions.class);
   private static final int CHANGE_PARTITIONS_TAG = getTag(ChangePartitions.class);
   private static final int CHANGE_BROKER_TAG = getTag(ChangeBroker.class);
-  private static final List<BrokerRegistration.State> BROKER_STATES =
-      List.of(BrokerRegistration.State.values());
+  private static final Map<Integer, BrokerRegistration.State> BROKER_STATES =
+      Arrays.stream(BrokerRegistration.State.values())
+          .collect(Collectors.toUnmodifiableMap(EnumCodes::getCode, state -> state));
   private static final WireCodec<MetadataRecord> CODEC = WireCodec.forType(MetadataRecord.class);
 
   private MetadataBatches() {}
@@ -105,13 +110,13 @@ public final class MetadataBatches {
 
   private static ChangeBroker readBrokerChange(PayloadReader input) {
     int brokerId = input.readInt();
-    int stateOrdinal = input.readInt();
-    if (stateOrdinal < 0 || stateOrdinal >= BROKER_STATES.size()) {
-      throw new MalformedMessageException("unknown broker state=" + stateOrdinal);
+    int stateCode = input.readInt();
+    BrokerRegistration.State state = BROKER_STATES.get(stateCode);
+    if (state == null) {
+      throw new MalformedMessageException("unknown broker state=" + stateCode);
     }
     long walPosition = input.readLong();
-    return new ChangeBroker(
-        brokerId, BROKER_STATES.get(stateOrdinal), walPosition, input.readBoolean());
+    return new ChangeBroker(brokerId, state, walPosition, input.readBoolean());
   }
 
   private static void writeChanges(ChangePartitions record, PayloadWriter output) {

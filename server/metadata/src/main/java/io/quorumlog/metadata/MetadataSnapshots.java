@@ -1,6 +1,7 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
@@ -122,8 +123,8 @@ public final class MetadataSnapshots {
   public static boolean haveSameContents(ClusterImage first, ClusterImage second) {
     // Responses and credentials contain arrays, which records compare by identity.
     if (!Arrays.equals(
-        HEADER_CODEC.encodeToBytes(createHeader(first)),
-        HEADER_CODEC.encodeToBytes(createHeader(second)))) {
+        HEADER_CODEC.encodeToBytes(createHeader(first), FeatureLevels.LATEST),
+        HEADER_CODEC.encodeToBytes(createHeader(second), FeatureLevels.LATEST))) {
       return false;
     }
     for (TopicImage topic : first.getTopics()) {

@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.wire.WireTag;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -9,7 +10,9 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** The hash functions of SCRAM (RFC 5802, section 3). */
 public enum ScramMechanism {
+  @WireTag(0)
   SHA_256("SHA-256", "HmacSHA256"),
+  @WireTag(1)
   SHA_512("SHA-512", "HmacSHA512");
 
   /** The bounds that Kafka's clients accept. */

@@ -143,10 +143,10 @@ class ClusterImagePropertiesTest {
 
   @Property(tries = 100, shrinking = ShrinkingMode.OFF)
   void batchEncodingEqualsTheOneDerivedFromTheRecordDeclarations(@ForAll long seed) {
-    record Batch(int negatedLevel, int version, List<MetadataRecord> records) {}
+    record Batch(int version, List<MetadataRecord> records) {}
     List<MetadataRecord> records = new RandomHistory(seed).generateBatch();
     byte[] expected =
-        WireCodec.forType(Batch.class).encodeToBytes(new Batch(-FeatureLevels.LATEST, 1, records));
+        WireCodec.forType(Batch.class).encodeStored(new Batch(1, records), FeatureLevels.LATEST);
 
     assertThat(MetadataBatches.encode(records)).isEqualTo(expected);
     assertThat(MetadataBatches.encode(MetadataBatches.decode(expected))).isEqualTo(expected);

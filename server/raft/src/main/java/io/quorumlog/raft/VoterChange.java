@@ -1,6 +1,7 @@
 package io.quorumlog.raft;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.wire.WireTag;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +23,16 @@ public record VoterChange(
   /** How an attempt has ended. */
   public enum Outcome {
     /** The new voter set is committed. */
+    @WireTag(0)
     COMPLETED,
     /** Another attempt may succeed. */
+    @WireTag(1)
     RETRIABLE,
+    @WireTag(2)
     DUPLICATE_VOTER,
+    @WireTag(3)
     VOTER_NOT_FOUND,
+    @WireTag(4)
     REFUSED
   }
 

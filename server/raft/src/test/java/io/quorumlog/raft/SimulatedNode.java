@@ -3,6 +3,7 @@ package io.quorumlog.raft;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.log.QuorumState;
 import io.quorumlog.runtime.Disk;
@@ -109,7 +110,8 @@ final class SimulatedNode {
     return WireCodec.forType(QuorumState.class)
         .decode(
             Unpooled.wrappedBuffer(machine.getDisk().readDurableBytes("metadata/quorum-state"))
-                .skipBytes(Integer.BYTES));
+                .skipBytes(Integer.BYTES),
+            StoredLevels.IMPLICIT_LEVEL);
   }
 
   boolean isLeader() {

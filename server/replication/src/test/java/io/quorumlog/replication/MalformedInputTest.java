@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.replication.link.ControlMessage;
@@ -93,14 +94,20 @@ class MalformedInputTest {
 
   /** Returns a frame that opens a session at offset 0 and appends {@code batch}. */
   private ByteBuf createSessionFrame(ByteBuf batch) {
-    ByteBuf frame = Unpooled.buffer().writeByte(PeerLink.ACK_REQUESTED | PeerLink.SYNC_REQUESTED);
+    ByteBuf frame =
+        Unpooled.buffer()
+            .writeByte(FeatureLevels.LATEST)
+            .writeByte(PeerLink.ACK_REQUESTED | PeerLink.SYNC_REQUESTED);
     Varints.writeLong(frame, peerLoop.getNanos());
     Varints.writeLong(frame, 0);
     Varints.writeLong(frame, 0);
     Varints.writeLong(frame, 2);
-    ControlMessage.CODEC.encode(new ControlMessage.Open(++sessionId, partition, 0, 0, null), frame);
-    ControlMessage.CODEC.encode(
-        new ControlMessage.Start(sessionId, 0, ControlMessage.Prefix.MATCHING, 0, 0, 0), frame);
+    ControlMessage.CODEC.encodeMessage(
+        new ControlMessage.Open(++sessionId, partition, 0, 0, null), FeatureLevels.LATEST, frame);
+    ControlMessage.CODEC.encodeMessage(
+        new ControlMessage.Start(sessionId, 0, ControlMessage.Prefix.MATCHING, 0, 0, 0),
+        FeatureLevels.LATEST,
+        frame);
     for (long field : new long[] {sessionId, 0, 0, 0, 0, batch.readableBytes()}) {
       Varints.writeLong(frame, field);
     }

@@ -1,7 +1,9 @@
 package io.quorumlog.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Timing;
+import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.WireCodec;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,9 +35,19 @@ public interface Connection {
     sendFrame(output -> parts.forEach(output::writeBytes));
   }
 
+  /** Returns {@link NodeRuntime#getFeatureLevel}, with which each frame to a node starts. */
+  default int getFeatureLevel() {
+    return FeatureLevels.MIN_SUPPORTED;
+  }
+
+  /** Sends a frame that has only its level. */
+  default void sendEmptyMessage() {
+    sendFrame(output -> MessageLevels.writeLevel(output, getFeatureLevel()));
+  }
+
   /** Sends {@code message} as one frame. */
   default <T> void sendMessage(WireCodec<T> codec, T message) {
-    sendFrame(output -> codec.encode(message, output));
+    sendFrame(output -> codec.encodeMessage(message, getFeatureLevel(), output));
   }
 
   /**

@@ -4,6 +4,7 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.common.wire.WireTag;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -18,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public record NodeIdentity(Role role, int nodeId, UUID directoryId) {
   /** The kind of node. */
   public enum Role {
+    @WireTag(0)
     CONTROLLER,
+    @WireTag(1)
     BROKER
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.runtime;
 
+import io.quorumlog.common.FeatureLevels;
 import org.jspecify.annotations.Nullable;
 
 /** The environment of one node process. Every method is thread-safe. */
@@ -28,6 +29,17 @@ public interface NodeRuntime {
 
   /** Charges the estimated peak heap of the cluster's metadata to the memory budget. */
   default void setMetadataBytes(long metadataBytes) {}
+
+  /**
+   * Returns the level of this node's messages: the committed one, or the lowest supported one until
+   * that is known.
+   */
+  default int getFeatureLevel() {
+    return FeatureLevels.MIN_SUPPORTED;
+  }
+
+  /** Records the committed {@code clusterLevel}. */
+  default void setFeatureLevel(int clusterLevel) {}
 
   /** Returns the heap limit of this process, before any charge. */
   default long getMaxHeapBytes() {

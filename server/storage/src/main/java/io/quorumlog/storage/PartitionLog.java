@@ -1,6 +1,7 @@
 package io.quorumlog.storage;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.WireTag;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -221,13 +222,16 @@ public interface PartitionLog extends ReadableLog {
 
   /** The result of {@link #getDamage}. */
   enum Damage {
+    @WireTag(0)
     NONE,
     /**
      * The log is a valid prefix, but synced batches after it may be missing. Ordinary catch-up
      * repairs it.
      */
+    @WireTag(1)
     LOST_TAIL,
     /** Batches or producer state are unreadable, and the tail may be lost as well. */
+    @WireTag(2)
     UNREADABLE_RANGE
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.fuzz;
 
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
@@ -44,8 +45,9 @@ final class OffsetsLogTarget implements Target {
   private static void applyRecord(FuzzInput input, GroupStore store, long offset) {
     OffsetsLogRecord generated = RecordGenerator.generateRecord(input, OffsetsLogRecord.class);
     if (generated != null) {
-      byte[] value = CODEC.encodeToBytes(generated);
-      if (CODEC.decodeFromBytes(input.readOneIn(3) ? input.mutateBytes(value, 0) : value)
+      byte[] value = CODEC.encodeStored(generated, FeatureLevels.LATEST);
+      if (CODEC.decodeStored(
+              Unpooled.wrappedBuffer(input.readOneIn(3) ? input.mutateBytes(value, 0) : value))
           instanceof GroupRecord record) {
         store.applyRecord(record, offset);
       }

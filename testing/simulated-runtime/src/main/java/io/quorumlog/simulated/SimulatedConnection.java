@@ -125,6 +125,11 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return Objects.requireNonNull(loop).process.getFeatureLevel();
+  }
+
+  @Override
   public boolean isOpen() {
     return open;
   }

@@ -1,5 +1,7 @@
 package io.quorumlog.simulated;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Disk;
@@ -37,6 +39,7 @@ public final class SimulatedProcess implements NodeRuntime {
   private final SplittableRandom random;
   private final List<Runnable> suspendedActions = new ArrayList<>();
   private boolean alive = true;
+  private int featureLevel = FeatureLevels.MIN_SUPPORTED;
   private boolean paused;
   private int replicaCount;
   private long metadataBytes;
@@ -82,6 +85,16 @@ public final class SimulatedProcess implements NodeRuntime {
   @Override
   public SharedMemory getSharedMemory() {
     return machine.getSharedMemory();
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  @Override
+  public void setFeatureLevel(int clusterLevel) {
+    featureLevel = StoredLevels.getFormatLevel(clusterLevel);
   }
 
   @Override

@@ -174,7 +174,8 @@ public final class LoadReporter {
               usedCpuNanos,
               freeBytes,
               builder.getTopics(),
-              builder.listClients()));
+              builder.listClients()),
+          services.runtime().getFeatureLevel());
     };
   }
 

@@ -65,13 +65,13 @@ public final class NodeSettings {
           "Always CONTROLLER. Kafka's tool reads it to add a controller.");
 
   /**
-   * Lets the simulator run this code as an earlier or a future release. The key is in no catalog,
-   * so a configuration file cannot set it.
+   * Lets tests run this code as an earlier or a future release. The key is in no catalog, so a
+   * configuration file cannot set it.
    */
   public static final Setting<Integer> SIMULATED_MAX_FEATURE_LEVEL =
       Setting.ofInt(
           "simulated.feature.level.max",
-          FeatureLevels.LATEST,
+          Integer.getInteger("quorumlog.simulated.feature.level.max", FeatureLevels.LATEST),
           FeatureLevels.MIN_SUPPORTED,
           Short.MAX_VALUE,
           "The highest feature level that this node reports and accepts.");

@@ -85,7 +85,7 @@ final class ValueCodecs {
       return leafCodec;
     }
     if (type.isEnum()) {
-      return createEnumCodec(type);
+      return EnumCodes.createCodec(type);
     }
     if (type.isRecord()) {
       return createRecordCodec(type);
@@ -164,38 +164,6 @@ final class ValueCodecs {
           }
           return Collections.unmodifiableMap(entries);
         });
-  }
-
-  private static ValueCodec createEnumCodec(Class<?> type) {
-    ValueCodec[] codecs =
-        Arrays.stream(Objects.requireNonNull(type.getEnumConstants()))
-            .map(constant -> createConstantCodec((Enum<?>) constant))
-            .toArray(ValueCodec[]::new);
-    return new ValueCodec(
-        (value, level, output) -> {
-          int ordinal = ((Enum<?>) value).ordinal();
-          Varints.writeLong(output, ordinal);
-          codecs[ordinal].encoder().encode(value, level, output);
-        },
-        (input, level) -> {
-          int ordinal = Varints.readInt(input);
-          if (ordinal < 0 || ordinal >= codecs.length) {
-            throw new MalformedMessageException(
-                "unknown ordinal=%d of %s".formatted(ordinal, type.getSimpleName()));
-          }
-          return codecs[ordinal].decoder().decode(input, level);
-        });
-  }
-
-  private static ValueCodec createConstantCodec(Enum<?> constant) {
-    try {
-      return LevelCodecs.restrictVariant(
-          new ValueCodec((_, _, _) -> {}, (_, _) -> constant),
-          constant.getDeclaringClass().getField(constant.name()).getAnnotation(Since.class),
-          constant.name());
-    } catch (NoSuchFieldException e) {
-      throw new LinkageError("no field for " + constant, e);
-    }
   }
 
   private static ValueCodec createRecordCodec(Class<?> type) {

@@ -11,12 +11,13 @@ import java.util.Objects;
  *
  * <p>Components are written in declaration order. They may be {@code boolean}, {@code short},
  * {@code int}, {@code long}, their boxes, {@code String}, {@code UUID}, {@code byte[]}, {@code
- * int[]}, {@code long[]}, enums (by ordinal), {@code List}, {@code Map}, records and sealed
- * interfaces, each optionally {@code @Nullable}. Implementations of a sealed interface carry a
+ * int[]}, {@code long[]}, enums, {@code List}, {@code Map}, records and sealed interfaces, each
+ * optionally {@code @Nullable}. Enum constants and implementations of a sealed interface carry a
  * {@link WireTag}. Types are not recursive, so input cannot choose the nesting depth.
  *
  * <p>The declaration is the format: the encoding at a released feature level never changes, and
- * {@link Since} marks what a later level adds. A method without a level uses the latest.
+ * {@link Since} marks what a later level adds. A message states its level in a {@link
+ * MessageLevels} prefix, which the decoders without a level parameter read.
  */
 public final class WireCodec<T> {
   private final Class<T> type;
@@ -32,8 +33,25 @@ public final class WireCodec<T> {
     return new WireCodec<>(type);
   }
 
-  public void encode(T value, ByteBuf output) {
-    encode(value, FeatureLevels.LATEST, output);
+  /**
+   * Appends a message of {@code level}, or of the higher level that {@code value} needs. Such a
+   * value derives from a message of a node that has learned of the committed level sooner.
+   */
+  public void encodeMessage(T value, int level, ByteBuf output) {
+    int startIndex = output.writerIndex();
+    try {
+      MessageLevels.writeLevel(output, level);
+      encode(value, level, output);
+    } catch (LevelTooLowException e) {
+      encodeMessage(value, e.getRequiredLevel(), output.writerIndex(startIndex));
+    }
+  }
+
+  /** Encodes a value of a format that states no level. */
+  public byte[] encodeAtImplicitLevel(T value) {
+    ByteBuf output = Unpooled.buffer();
+    encode(value, StoredLevels.IMPLICIT_LEVEL, output);
+    return ByteBufUtil.getBytes(output);
   }
 
   /**
@@ -62,9 +80,18 @@ public final class WireCodec<T> {
     return decodeFully(input, StoredLevels.readLevel(input));
   }
 
+  /**
+   * Returns a message of the lowest supported level that has {@code value}. It lacks the ignorable
+   * components of higher levels.
+   */
   public byte[] encodeToBytes(T value) {
+    return encodeToBytes(value, FeatureLevels.MIN_SUPPORTED);
+  }
+
+  /** Returns what {@link #encodeMessage} appends. */
+  public byte[] encodeToBytes(T value, int level) {
     ByteBuf output = Unpooled.buffer();
-    encode(value, output);
+    encodeMessage(value, level, output);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -75,7 +102,7 @@ public final class WireCodec<T> {
    *     them
    */
   public T decode(ByteBuf input) {
-    return decode(input, FeatureLevels.LATEST);
+    return decode(input, MessageLevels.readLevel(input));
   }
 
   public T decode(ByteBuf input, int level) {
@@ -88,7 +115,7 @@ public final class WireCodec<T> {
 
   /** Reads one value that must end where {@code input} ends. */
   public T decodeFully(ByteBuf input) {
-    return decodeFully(input, FeatureLevels.LATEST);
+    return decodeFully(input, MessageLevels.readLevel(input));
   }
 
   public T decodeFully(ByteBuf input, int level) {

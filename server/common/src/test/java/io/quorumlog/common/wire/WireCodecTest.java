@@ -94,14 +94,14 @@ class WireCodecTest {
   void rejectsLengthBeyondInputBeforeAllocating() {
     ByteBuf input = Unpooled.buffer();
     Varints.writeLong(input, Integer.MAX_VALUE);
-    assertThatThrownBy(() -> WireCodec.forType(long[].class).decode(input))
+    assertThatThrownBy(() -> WireCodec.forType(long[].class).decode(input, 5))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("length=2147483647");
   }
 
   @Test
   void rejectsUnknownTag() {
-    assertThatThrownBy(() -> CODEC.decodeFromBytes(new byte[] {4}))
+    assertThatThrownBy(() -> CODEC.decodeFromBytes(new byte[] {5, 4}))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("unknown tag=2");
   }
@@ -109,7 +109,7 @@ class WireCodecTest {
   @Test
   void reportsValueThatConstructorRejects() {
     assertThatThrownBy(
-            () -> WireCodec.forType(Endpoint.class).decodeFromBytes(new byte[] {2, 'h', 0}))
+            () -> WireCodec.forType(Endpoint.class).decodeFromBytes(new byte[] {5, 2, 'h', 0}))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("port=0");
   }

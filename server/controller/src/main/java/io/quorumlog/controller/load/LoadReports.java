@@ -58,7 +58,7 @@ public final class LoadReports {
       latestReports =
           listReports().stream().collect(Collectors.toMap(LoadReport::brokerId, latest -> latest));
       if (connection.isWritable()) {
-        connection.sendFrame(output -> output.writeByte(0));
+        connection.sendEmptyMessage();
       }
     }
 

@@ -2,8 +2,8 @@ package io.quorumlog.coordinator.state;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.coordinator.state.OffsetsLogRecord.CheckpointChunk;
@@ -80,6 +80,6 @@ public final class CheckpointFragments {
   private static <T> Function<ByteBuf, StoredGroup> createDecoder(
       Class<T> snapshotType, Function<T, StoredGroup> constructor) {
     WireCodec<T> codec = WireCodec.forType(snapshotType);
-    return input -> constructor.apply(codec.decode(input, FeatureLevels.MIN_SUPPORTED));
+    return input -> constructor.apply(codec.decode(input, StoredLevels.IMPLICIT_LEVEL));
   }
 }

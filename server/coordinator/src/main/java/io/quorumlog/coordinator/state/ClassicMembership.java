@@ -28,11 +28,15 @@ public record ClassicMembership(
 
   /** The steps of a rebalance. */
   public enum Phase {
+    @WireTag(0)
     EMPTY("Empty"),
     /** The coordinator collects JoinGroup requests. The previous generation is still valid. */
+    @WireTag(1)
     PREPARING_REBALANCE("PreparingRebalance"),
     /** The generation is fixed and awaits the leader's assignment. */
+    @WireTag(2)
     COMPLETING_REBALANCE("CompletingRebalance"),
+    @WireTag(3)
     STABLE("Stable");
 
     private final String stateName;

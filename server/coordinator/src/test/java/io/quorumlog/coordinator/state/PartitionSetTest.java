@@ -43,10 +43,10 @@ class PartitionSetTest {
     var builder = new PartitionSet.Builder();
     builder.addPartitions(TOPIC_ID, indexes);
 
-    assertThat(WireCodec.forType(PartitionSet.class).encodeToBytes(builder.build()))
+    assertThat(WireCodec.forType(PartitionSet.class).encodeAtImplicitLevel(builder.build()))
         .isEqualTo(
             WireCodec.forType(ReleasedPartitionSet.class)
-                .encodeToBytes(new ReleasedPartitionSet(Map.of(TOPIC_ID, indexes))));
+                .encodeAtImplicitLevel(new ReleasedPartitionSet(Map.of(TOPIC_ID, indexes))));
   }
 
   private static Set<PartitionId> generateIds(SplittableRandom random) {

@@ -45,7 +45,7 @@ final class ControllerLink implements ConnectionHandler {
       connection = loop.getNetwork().connect(controllerId, endpoint, Service.MONITORING, this);
     }
     unansweredCount++;
-    connection.sendFrame(output -> output.writeByte(0));
+    connection.sendEmptyMessage();
   }
 
   void closeLink() {

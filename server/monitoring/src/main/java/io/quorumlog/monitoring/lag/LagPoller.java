@@ -93,7 +93,7 @@ public final class LagPoller {
     }
 
     private static void requestPage(Connection connection) {
-      connection.sendFrame(output -> output.writeByte(0));
+      connection.sendEmptyMessage();
     }
 
     private void finishIfAnswered() {

@@ -24,7 +24,7 @@ public record LogEntry(int epoch, byte[] payload, @Nullable VoterSet voters) {
 
   /** Returns what the log file stores after the entry's header. */
   byte[] encodeBody() {
-    return voters == null ? payload : VoterSet.CODEC.encodeToBytes(voters);
+    return voters == null ? payload : VoterSet.CODEC.encodeAtImplicitLevel(voters);
   }
 
   /** Returns the size in the log file, which also bounds the size in a message. */

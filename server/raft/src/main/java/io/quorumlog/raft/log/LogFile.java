@@ -2,6 +2,7 @@ package io.quorumlog.raft.log;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
@@ -143,8 +144,10 @@ final class LogFile {
 
   private static VoterSet decodeVoters(int formatVersion, ByteBuf body) {
     return formatVersion == FORMAT_VERSION
-        ? VoterSet.CODEC.decodeFully(body)
-        : VoterSet.VoterSetV1.CODEC.decodeFully(body).convertToCurrent();
+        ? VoterSet.CODEC.decodeFully(body, StoredLevels.IMPLICIT_LEVEL)
+        : VoterSet.VoterSetV1.CODEC
+            .decodeFully(body, StoredLevels.IMPLICIT_LEVEL)
+            .convertToCurrent();
   }
 
   private static boolean hasValidEntry(ByteBuffer bytes) {

@@ -1,6 +1,7 @@
 package io.quorumlog.raft.log;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.VersionedFile;
@@ -37,7 +38,7 @@ public record QuorumState(
     static final WireCodec<StateV2> CODEC = WireCodec.forType(StateV2.class);
 
     static QuorumState decodeState(ByteBuf input) {
-      StateV2 stored = CODEC.decodeFully(input);
+      StateV2 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
       return new QuorumState(
           stored.clusterId, stored.epoch, LogPosition.EMPTY, stored.hasLostData, stored.isWitness);
     }
@@ -53,7 +54,7 @@ public record QuorumState(
     static final WireCodec<StateV3> CODEC = WireCodec.forType(StateV3.class);
 
     static QuorumState decodeState(ByteBuf input) {
-      StateV3 stored = CODEC.decodeFully(input);
+      StateV3 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
       return new QuorumState(
           stored.clusterId, stored.epoch, LogPosition.EMPTY, stored.hasLostData, stored.isWitness);
     }

@@ -2,7 +2,9 @@ package io.quorumlog.raft.log;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.cluster.VoterSet;
@@ -25,7 +27,7 @@ record SnapshotFiles(Disk disk) {
     static final WireCodec<SnapshotV2> CODEC = WireCodec.forType(SnapshotV2.class);
 
     static Snapshot decodeSnapshot(ByteBuf input) {
-      SnapshotV2 stored = CODEC.decodeFully(input);
+      SnapshotV2 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
       return new Snapshot(stored.position, stored.history, null, stored.bytes);
     }
   }
@@ -39,7 +41,7 @@ record SnapshotFiles(Disk disk) {
     static final WireCodec<SnapshotV3> CODEC = WireCodec.forType(SnapshotV3.class);
 
     static Snapshot decodeSnapshot(ByteBuf input) {
-      SnapshotV3 stored = CODEC.decodeFully(input);
+      SnapshotV3 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
       VoterSet voters = stored.voters == null ? null : stored.voters.convertToCurrent();
       return new Snapshot(stored.position, stored.history, voters, stored.bytes);
     }
@@ -51,6 +53,7 @@ record SnapshotFiles(Disk disk) {
     ByteBuf prefix = Unpooled.buffer();
     CODEC.encode(
         new Snapshot(snapshot.position(), snapshot.history(), snapshot.voters(), new byte[0]),
+        FeatureLevels.MIN_SUPPORTED,
         prefix);
     Varints.writeLong(prefix.writerIndex(prefix.writerIndex() - 1), snapshot.bytes().length);
     try {

@@ -370,7 +370,7 @@ public final class FetchServer implements CommitListener {
           return;
         }
         sharedOffset = offset;
-        sharedResponse = FetchMessage.CODEC.encodeToBytes(response);
+        sharedResponse = FetchMessage.CODEC.encodeToBytes(response, connection.getFeatureLevel());
       }
       byte[] bytes = sharedResponse;
       connection.sendFrame(output -> output.writeBytes(bytes));

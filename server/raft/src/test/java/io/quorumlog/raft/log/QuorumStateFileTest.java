@@ -3,6 +3,7 @@ package io.quorumlog.raft.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.StoredLevels;
 import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,7 @@ class QuorumStateFileTest {
 
     assertThat(contents.readableBytes()).isEqualTo(57);
     ByteBuf body = contents.slice(Integer.BYTES, contents.readableBytes() - 2 * Integer.BYTES);
-    assertThat(QuorumState.FILE.codec().decodeFully(body)).isEqualTo(state);
+    assertThat(QuorumState.FILE.codec().decodeFully(body, StoredLevels.IMPLICIT_LEVEL))
+        .isEqualTo(state);
   }
 }

@@ -1,6 +1,7 @@
 package io.quorumlog.replication.catchup;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.replication.link.AckQueue;
 import io.quorumlog.replication.link.Hello;
@@ -35,6 +36,7 @@ final class CatchUpReceiver implements ConnectionHandler {
   @Override
   public void handleFrame(ByteBuf frame) {
     if (link != null) {
+      MessageLevels.readLevel(frame);
       link.getReceiveStream().handleEntry(frame);
       acks.addFrame(true);
       sendAckIfSynced();
@@ -53,7 +55,11 @@ final class CatchUpReceiver implements ConnectionHandler {
 
   void sendAckIfSynced() {
     if (store.isAcceptingCatchUp() && acks.advanceSyncedSequence()) {
-      connection.sendFrame(output -> Varints.writeLong(output, acks.getSyncedSequence()));
+      connection.sendFrame(
+          output -> {
+            MessageLevels.writeLevel(output, connection.getFeatureLevel());
+            Varints.writeLong(output, acks.getSyncedSequence());
+          });
     }
   }
 

@@ -2,6 +2,7 @@ package io.quorumlog.replication.catchup;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -77,6 +78,7 @@ final class CatchUpSender implements ConnectionHandler {
 
   @Override
   public void handleFrame(ByteBuf frame) {
+    MessageLevels.readLevel(frame);
     long sequence = Varints.readLong(frame);
     if (sequence <= ackedSequence || sequence > ackedSequence + unackedChunks.size()) {
       throw new MalformedMessageException(
@@ -247,6 +249,10 @@ final class CatchUpSender implements ConnectionHandler {
     }
     unackedChunks.add(new SentChunk(session, sizeBytes, reachedEnd));
     unackedBytes += sizeBytes;
-    connection.sendFrame(output -> session.writeCatchUpEntry(output, slice));
+    connection.sendFrame(
+        output -> {
+          MessageLevels.writeLevel(output, environment.runtime().getFeatureLevel());
+          session.writeCatchUpEntry(output, slice);
+        });
   }
 }

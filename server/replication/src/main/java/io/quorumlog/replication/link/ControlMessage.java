@@ -198,10 +198,13 @@ public sealed interface ControlMessage {
   /** What is known about the follower's log below the offset of a {@link Start}. */
   enum Prefix {
     /** It equals the leader's. */
+    @WireTag(0)
     MATCHING,
     /** The leader's log starts at the offset, so it cannot be compared. */
+    @WireTag(1)
     UNKNOWN,
     /** It is damaged, and the leader has verified that it can replace all of it. */
+    @WireTag(2)
     UNREADABLE
   }
 }

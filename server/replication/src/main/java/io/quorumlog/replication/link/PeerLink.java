@@ -2,6 +2,7 @@ package io.quorumlog.replication.link;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.tick.FlushScheduler;
@@ -207,6 +208,7 @@ public final class PeerLink {
   }
 
   public void handleFrame(ByteBuf frame) {
+    MessageLevels.readLevel(frame);
     int flags = frame.isReadable() ? frame.readByte() : -1;
     if ((flags & ~ALL_FLAGS) != 0) {
       throw new MalformedMessageException("replication frame has flags=" + flags);
@@ -317,7 +319,7 @@ public final class PeerLink {
   }
 
   private void writeFrame(ByteBuf output) {
-    int flagsIndex = output.writerIndex();
+    int flagsIndex = output.writerIndex() + Byte.BYTES;
     writeHeader(output);
     int flags = pushStream.writeEntries(output);
     output.setByte(flagsIndex, output.getByte(flagsIndex) | flags);
@@ -327,6 +329,8 @@ public final class PeerLink {
   }
 
   private void writeHeader(ByteBuf output) {
+    int level = connection.getFeatureLevel();
+    MessageLevels.writeLevel(output, level);
     output.writeByte(
         (hasUnreportedProgress ? PROGRESS_REPORTED : 0)
             | (environment.session().isQuorumReachable() ? QUORUM_REACHABLE : 0));
@@ -336,7 +340,7 @@ public final class PeerLink {
     Varints.writeLong(output, environment.store().getSyncedPosition());
     Varints.writeLong(output, unsentControls.size());
     for (int index = 0; index < unsentControls.size(); index++) {
-      ControlMessage.CODEC.encode(unsentControls.get(index), output);
+      ControlMessage.CODEC.encodeMessage(unsentControls.get(index), level, output);
     }
     unsentControls.clear();
   }

@@ -65,7 +65,7 @@ final class Acceptor {
 
   private final SystemEventLoop loop;
   private final Transport transport;
-  private final Map<Integer, Binding> bindingsByServiceOrdinal = new ConcurrentHashMap<>();
+  private final Map<Integer, Binding> bindingsByServiceCode = new ConcurrentHashMap<>();
 
   /** The TLS memory of each channel, in the order of arrival. Guarded by itself. */
   private final LinkedHashMap<Channel, Long> unauthenticatedChannels = new LinkedHashMap<>();
@@ -105,10 +105,10 @@ final class Acceptor {
   }
 
   Network.Listener serve(Service service, Binding binding) {
-    if (bindingsByServiceOrdinal.putIfAbsent(service.ordinal(), binding) != null) {
+    if (bindingsByServiceCode.putIfAbsent(service.getCode(), binding) != null) {
       throw new StartupException("service %s is already being served".formatted(service));
     }
-    return () -> bindingsByServiceOrdinal.remove(service.ordinal(), binding);
+    return () -> bindingsByServiceCode.remove(service.getCode(), binding);
   }
 
   /** Also called when a channel closes. */
@@ -274,7 +274,7 @@ final class Acceptor {
         sendRefusal(channel, Handshake.Status.WRONG_SECRET);
         return;
       }
-      Binding binding = bindingsByServiceOrdinal.get(handshake.getServiceOrdinal());
+      Binding binding = bindingsByServiceCode.get(handshake.getServiceCode());
       if (!(channel.localAddress() instanceof InetSocketAddress localAddress)
           || !handshake.isAddressedTo(security.advertisedEndpoint, localAddress)) {
         sendRefusal(channel, Handshake.Status.WRONG_ADDRESS);
@@ -288,7 +288,7 @@ final class Acceptor {
         channel.config().setAutoRead(false);
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(response), channel.voidPromise());
         loop.runtime.getMovingChannels().add(channel);
-        boolean isFromVoter = handshake.getServiceOrdinal() == Service.RAFT.ordinal();
+        boolean isFromVoter = handshake.getServiceCode() == Service.RAFT.getCode();
         channel.deregister().addListener(_ -> moveChannel(channel, proofCheck, isFromVoter));
       }
     }

@@ -27,7 +27,12 @@ import org.jspecify.annotations.Nullable;
  * and take over the connection. A refusal consists of the response's first 8 bytes.
  */
 public final class Handshake {
-  static final int PROTOCOL_VERSION = 8;
+  /**
+   * Covers only the handshake and the framing. Messages change by feature level, so a new release
+   * keeps this number.
+   */
+  static final int PROTOCOL_VERSION = 9;
+
   static final int HEADER_BYTES = 8;
   private static final int NONCE_BYTES = 16;
   private static final int DIGEST_BYTES = ClusterSecret.MAC_BYTES;
@@ -45,24 +50,36 @@ public final class Handshake {
 
   /** The acceptor's decision. */
   enum Status {
-    ACCEPTED("accepted"),
-    WRONG_VERSION("the nodes have different protocol versions"),
-    WRONG_SECRET("the nodes have different secrets in cluster.secret.file"),
+    ACCEPTED(0, "accepted"),
+    WRONG_VERSION(1, "the nodes have different protocol versions"),
+    WRONG_SECRET(2, "the nodes have different secrets in cluster.secret.file"),
     WRONG_ADDRESS(
+        3,
         "the dialed address is neither the accepting node's advertised address nor its socket's address"),
-    WRONG_NODE("the accepting node does not have the dialed node.id");
+    WRONG_NODE(4, "the accepting node does not have the dialed node.id");
 
+    final int code;
     final String description;
 
-    Status(String description) {
+    Status(int code, String description) {
+      this.code = code;
       this.description = description;
+    }
+
+    static @Nullable Status findByCode(int code) {
+      for (Status status : values()) {
+        if (status.code == code) {
+          return status;
+        }
+      }
+      return null;
     }
 
     byte[] encodeHeader() {
       return ByteBuffer.allocate(HEADER_BYTES)
           .putInt(RESPONSE_MAGIC)
           .putShort((short) PROTOCOL_VERSION)
-          .putShort((short) ordinal())
+          .putShort((short) code)
           .array();
     }
   }
@@ -90,7 +107,7 @@ public final class Handshake {
         ByteBuffer.allocate(REQUEST_BYTES)
             .putInt(REQUEST_MAGIC)
             .putShort((short) PROTOCOL_VERSION)
-            .putShort((short) service.ordinal())
+            .putShort((short) service.getCode())
             .putInt(nodeId)
             .put(createNonce(random))
             .put(digestName(secret, endpoint))
@@ -119,7 +136,7 @@ public final class Handshake {
     return request;
   }
 
-  int getServiceOrdinal() {
+  int getServiceCode() {
     return ByteBuffer.wrap(request).getShort(HEADER_BYTES - Short.BYTES);
   }
 

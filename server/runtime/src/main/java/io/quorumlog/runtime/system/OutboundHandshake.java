@@ -32,20 +32,19 @@ final class OutboundHandshake extends HandshakeStep {
   @Override
   boolean checkHeader(Channel channel, ByteBuf response) {
     int version = response.getUnsignedShort(4);
-    int statusOrdinal = response.getUnsignedShort(6);
-    if (response.getInt(0) != Handshake.RESPONSE_MAGIC
-        || statusOrdinal >= Handshake.Status.values().length) {
+    Handshake.Status status = Handshake.Status.findByCode(response.getUnsignedShort(6));
+    if (response.getInt(0) != Handshake.RESPONSE_MAGIC || status == null) {
       rejectPeer(channel, "it does not speak the node-to-node protocol");
     } else if (version != Handshake.PROTOCOL_VERSION) {
       rejectPeer(
           channel,
           "it has protocol version %d, and this node has %d"
               .formatted(version, Handshake.PROTOCOL_VERSION));
-    } else if (statusOrdinal != Handshake.Status.ACCEPTED.ordinal()) {
-      if (statusOrdinal == Handshake.Status.WRONG_NODE.ordinal()) {
+    } else if (status != Handshake.Status.ACCEPTED) {
+      if (status == Handshake.Status.WRONG_NODE) {
         failureReason = CloseReason.REFUSED;
       }
-      rejectPeer(channel, Handshake.Status.values()[statusOrdinal].description);
+      rejectPeer(channel, status.description);
     } else {
       return true;
     }

@@ -291,6 +291,11 @@ final class SystemConnection implements Connection {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return loop.runtime.getFeatureLevel();
+  }
+
+  @Override
   public boolean isOpen() {
     return open;
   }

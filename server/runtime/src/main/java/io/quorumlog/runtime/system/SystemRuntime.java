@@ -4,8 +4,10 @@ import io.netty.channel.Channel;
 import io.netty.util.internal.PlatformDependent;
 import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.Timing;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.LogLevels;
@@ -58,6 +60,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private final MemoryBudget totalMemoryBudget =
       new MemoryBudget(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
   private volatile MemoryBudget memoryBudget = totalMemoryBudget;
+  private volatile int featureLevel = FeatureLevels.MIN_SUPPORTED;
 
   // Confined to the broker's main loop.
   private int replicaCount;
@@ -234,6 +237,16 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public SharedMemory getSharedMemory() {
     return sharedMemory;
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  @Override
+  public void setFeatureLevel(int clusterLevel) {
+    featureLevel = StoredLevels.getFormatLevel(clusterLevel);
   }
 
   @Override

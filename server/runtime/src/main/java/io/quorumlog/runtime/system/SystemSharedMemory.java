@@ -2,6 +2,7 @@ package io.quorumlog.runtime.system;
 
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.runtime.SharedMemory;
 import java.io.IOException;
@@ -122,7 +123,7 @@ public final class SystemSharedMemory implements SharedMemory {
 
   private ByteBuffer createFile(Path path, Entry entry) throws IOException {
     byte[] header =
-        Header.CODEC.encodeToBytes(
+        Header.CODEC.encodeAtImplicitLevel(
             new Header(Files.readString(bootIdFile), dataDirectory.toString(), entry.writerId()));
     ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + Integer.BYTES + header.length);
     bytes.putLong(entry.value()).putInt(FORMAT_VERSION).put(header);
@@ -164,7 +165,7 @@ public final class SystemSharedMemory implements SharedMemory {
       var bytes = Unpooled.wrappedBuffer(Files.readAllBytes(path));
       long value = bytes.readLong();
       return bytes.readInt() == FORMAT_VERSION
-          ? new Contents(Header.CODEC.decodeFully(bytes), value)
+          ? new Contents(Header.CODEC.decodeFully(bytes, StoredLevels.IMPLICIT_LEVEL), value)
           : null;
     } catch (IOException | MalformedMessageException | IndexOutOfBoundsException _) {
       return null;

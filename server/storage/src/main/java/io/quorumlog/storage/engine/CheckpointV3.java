@@ -86,7 +86,7 @@ record CheckpointV3(
   }
 
   static Checkpoint decodeCheckpoint(ByteBuf input) {
-    CheckpointV3 stored = CODEC.decodeFully(input);
+    CheckpointV3 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
     return new Checkpoint(
         stored.number,
         StoredLevels.IMPLICIT_LEVEL,

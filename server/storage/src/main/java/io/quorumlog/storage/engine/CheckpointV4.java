@@ -75,7 +75,7 @@ record CheckpointV4(
   }
 
   static Checkpoint decodeCheckpoint(ByteBuf input) {
-    CheckpointV4 stored = CODEC.decodeFully(input);
+    CheckpointV4 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
     return new Checkpoint(
         stored.number,
         StoredLevels.IMPLICIT_LEVEL,

@@ -73,7 +73,7 @@ record CheckpointV5(
   }
 
   static Checkpoint decodeCheckpoint(ByteBuf input) {
-    CheckpointV5 stored = CODEC.decodeFully(input);
+    CheckpointV5 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
     return new Checkpoint(
         stored.number,
         StoredLevels.IMPLICIT_LEVEL,

@@ -1,5 +1,7 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.common.wire.WireTag;
+
 /**
  * The last state snapshot that a log has received.
  *
@@ -12,10 +14,13 @@ public record SnapshotState(Phase phase, long offset) {
   /** The order is stored. */
   public enum Phase {
     /** The state is exact, but ahead of a log that ends below the offset. */
+    @WireTag(0)
     INSTALLED,
     /** Chunks are missing. */
+    @WireTag(1)
     RECEIVING,
     /** The log had to lead before it reached the snapshot, and must rebuild its state. */
+    @WireTag(2)
     ABANDONED
   }
 

@@ -1,6 +1,7 @@
 package io.quorumlog.simulation.check;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.raft.log.Snapshot;
@@ -47,7 +48,9 @@ public record DurableMetadataLog(
     byte[] fileBytes =
         disk.readDurableBytes(String.format(Locale.ROOT, "metadata/snapshot-%020d", startOffset));
     Snapshot snapshot =
-        SNAPSHOT_CODEC.decode(Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES));
+        SNAPSHOT_CODEC.decode(
+            Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES),
+            FeatureLevels.MIN_SUPPORTED);
     VoterSet voters = Objects.requireNonNull(snapshot.voters());
     return new DurableMetadataLog(startOffset, epochs, voters.getIds(), voters.witnessIds());
   }

@@ -1,6 +1,7 @@
 package io.quorumlog.simulation.check;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.raft.cluster.VoterSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -63,7 +64,8 @@ public final class MetadataLogParser {
       votersByOffset.put(
           offset,
           VoterSet.CODEC.decodeFully(
-              Unpooled.wrappedBuffer(bytes.slice(position + HEADER_BYTES, payloadBytes))));
+              Unpooled.wrappedBuffer(bytes.slice(position + HEADER_BYTES, payloadBytes)),
+              StoredLevels.IMPLICIT_LEVEL));
     }
     epochs.add(markedEpoch & Integer.MAX_VALUE);
     position += HEADER_BYTES + payloadBytes;

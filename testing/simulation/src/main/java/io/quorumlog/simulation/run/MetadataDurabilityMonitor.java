@@ -1,6 +1,7 @@
 package io.quorumlog.simulation.run;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.log.QuorumState;
 import io.quorumlog.simulated.SimulatedDisk;
@@ -156,7 +157,9 @@ final class MetadataDurabilityMonitor {
       return fileBytes.length == 0
           ? 0
           : STATE_CODEC
-              .decode(Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES))
+              .decode(
+                  Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES),
+                  StoredLevels.IMPLICIT_LEVEL)
               .witnessedPosition()
               .endOffset();
     }

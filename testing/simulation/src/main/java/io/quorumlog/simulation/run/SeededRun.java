@@ -1,5 +1,7 @@
 package io.quorumlog.simulation.run;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.controller.balancer.BalancerService;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterBuilder;
@@ -69,7 +71,7 @@ final class SeededRun {
         !profile.listFaults().isEmpty()
             && profile != FaultProfile.CONTROLLERS
             && random.nextInt(4) == 0;
-    SimulatedCluster cluster = startCluster(plan, cleansUp, runsBalancer);
+    SimulatedCluster cluster = startCluster(plan, cleansUp, runsBalancer, upgrades);
     CleanupTopic cleanupTopic = cleansUp ? new CleanupTopic(cluster, plan) : null;
     List<TopicPartition> partitions =
         cluster.createTopic("orders", plan.partitionCount(), plan.replicationFactor());
@@ -203,13 +205,17 @@ final class SeededRun {
     ControllerCutCheck.checkChangeTime(cluster);
   }
 
-  private SimulatedCluster startCluster(RunPlan plan, boolean cleansUp, boolean runsBalancer) {
+  private SimulatedCluster startCluster(
+      RunPlan plan, boolean cleansUp, boolean runsBalancer, boolean upgrades) {
     Duration maxDelay = Duration.ofNanos(drawValue(250_000, 2_000_000, 10_000_000));
     LOG.info("Profile {}, {}, network delay up to {}", profile, plan, maxDelay);
     simulator.getNetwork().setDelay(Duration.ofNanos(50_000), maxDelay);
     simulator.getNetwork().setMaxRetransmissionDelay(Duration.ofMillis(drawValue(1, 200, 1000)));
     simulator.getNetwork().setWriteBufferBytes(drawValue(2048, 1 << 20));
     ClusterBuilder builder = SimulatedCluster.builder();
+    if (upgrades) {
+      builder.setting(NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(), FeatureLevels.LATEST - 1);
+    }
     if (runsBalancer) {
       BalancerWorkload.configureCluster(builder);
     }

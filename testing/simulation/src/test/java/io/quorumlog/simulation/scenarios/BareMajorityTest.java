@@ -3,6 +3,7 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.log.QuorumState;
 import io.quorumlog.runtime.VersionedFile;
@@ -302,7 +303,9 @@ class BareMajorityTest {
   private static QuorumState readDurableState(Scenario scenario, int brokerId) {
     byte[] fileBytes = scenario.getDisk(brokerId).readDurableBytes("metadata/quorum-state");
     return WireCodec.forType(QuorumState.class)
-        .decode(Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES));
+        .decode(
+            Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES),
+            StoredLevels.IMPLICIT_LEVEL);
   }
 
   private static Scenario createScenarioWithDiskReserve() {

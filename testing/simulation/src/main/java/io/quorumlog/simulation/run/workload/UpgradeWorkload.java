@@ -8,11 +8,12 @@ import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.time.Duration;
 
 /**
- * Restarts each node as a future release, and asks for that release's feature level all the time.
- * If the controller grants it too early, an old node halts, which fails the run.
+ * Restarts each node of a cluster at the previous level as the latest release, and asks for that
+ * release's feature level all the time. If the controller grants it too early, an old node halts,
+ * which fails the run.
  */
 public final class UpgradeWorkload extends Workload {
-  private static final int NEXT_LEVEL = FeatureLevels.LATEST + 1;
+  private static final int NEXT_LEVEL = FeatureLevels.LATEST;
   private static final Duration ROLL_DURATION = Duration.ofSeconds(5);
   private static final Duration OUTAGE_DURATION = Duration.ofMillis(1500);
   private static final long CRASH_INTERVAL_MILLIS = 20;
