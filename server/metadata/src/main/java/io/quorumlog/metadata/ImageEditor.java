@@ -321,7 +321,7 @@ final class ImageEditor {
 
   private void changeBroker(ChangeBroker change) {
     BrokerRegistration broker = getBroker(change.brokerId());
-    if (change.state() != BrokerRegistration.State.FENCED) {
+    if (recordsHandovers() && change.state() != BrokerRegistration.State.FENCED) {
       editHandovers().markRunning(broker.brokerId());
     }
     editedBrokers.put(
