@@ -77,7 +77,7 @@ public final class BrokerNode implements Node {
       Stream.<List<Setting<?>>>of(
               NodeSettings.BROKER_SETTINGS,
               NodeSettings.SECURITY_SETTINGS,
-              List.of(SHUTDOWN_HINT_PERIOD),
+              List.of(SHUTDOWN_HINT_PERIOD, SilentBrokerHandler.REBOOTSTRAPS_PRODUCERS),
               List.of(NETWORK_THREAD_COUNT, LoadReport.INTERVAL),
               ProtocolSettings.ALL,
               SecuritySettings.ALL,
@@ -196,6 +196,7 @@ public final class BrokerNode implements Node {
     server.setFeatureDescriber(adminApis::describeFeatures);
     clientGate = new ClientGate(services, server, listeners, security);
 
+    SilentBrokerHandler.startHandling(services, server);
     LoadReporter.startReporting(services, observer);
     session.start(replicas);
   }

@@ -57,6 +57,9 @@ public interface ControllerSession {
    */
   void reportPeerLoss();
 
+  /** {@code listener} receives the ids of fenced brokers whose connections have stayed open. */
+  default void setSilenceListener(Consumer<List<Integer>> listener) {}
+
   /**
    * Proposes ISR changes, and repeats the request across controller failovers until an active
    * controller answers. The new states arrive through the metadata log.

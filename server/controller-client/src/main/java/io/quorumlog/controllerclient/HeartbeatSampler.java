@@ -3,6 +3,7 @@ package io.quorumlog.controllerclient;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.EventLoop;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,7 +30,8 @@ final class HeartbeatSampler {
       Settings settings,
       LocalReplicas localReplicas,
       Function<HeartbeatSample.Delays, HeartbeatSample> sampleFactory,
-      Consumer<QuorumView> viewListener) {
+      Consumer<QuorumView> viewListener,
+      Consumer<List<Integer>> silenceListener) {
     this.loop = loop;
     this.heartbeatLoop = heartbeatLoop;
     this.localReplicas = localReplicas;
@@ -41,7 +43,8 @@ final class HeartbeatSampler {
             heartbeatLoop,
             settings,
             sampleFactory.apply(delays),
-            () -> loop.execute(this::applyView));
+            () -> loop.execute(this::applyView),
+            brokerIds -> loop.execute(() -> silenceListener.accept(brokerIds)));
   }
 
   /** Replaces the controllers that receive heartbeats. Any thread may call it. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ final class HeartbeatSender {
 
   private final EventLoop loop;
   private final Runnable routeListener;
+  private final Consumer<List<Integer>> silenceListener;
   private final long intervalNanos;
 
   /** How long after one heartbeat the next is sent without a new sample. */
@@ -54,9 +56,17 @@ final class HeartbeatSender {
    */
   private long missedSampleCount;
 
-  /** {@code routeListener} runs when the route in {@link #getView} has changed. */
+  /**
+   * {@code routeListener} runs when the route in {@link #getView} has changed, and {@code
+   * silenceListener} receives {@link ControllerStatus#silentBrokerIds}.
+   */
   HeartbeatSender(
-      EventLoop loop, Settings settings, HeartbeatSample firstSample, Runnable routeListener) {
+      EventLoop loop,
+      Settings settings,
+      HeartbeatSample firstSample,
+      Runnable routeListener,
+      Consumer<List<Integer>> silenceListener) {
+    this.silenceListener = silenceListener;
     this.loop = loop;
     this.routeListener = routeListener;
     this.latestSample = firstSample;
@@ -239,6 +249,9 @@ final class HeartbeatSender {
 
   private void handleStatus(HeartbeatLink link, @Nullable ControllerStatus status) {
     updateView();
+    if (status != null && !status.silentBrokerIds().isEmpty()) {
+      silenceListener.accept(status.silentBrokerIds());
+    }
     if (status != null && status.requestsHeartbeat()) {
       link.sendHeartbeat(createHeartbeat(/* isSparse= */ false));
     }

@@ -52,6 +52,7 @@ public final class QuorumSession implements ControllerSession {
   private long registrationNanos;
   private long lossAppliedNanos;
   private Runnable heartbeatTrigger = () -> {};
+  private Consumer<List<Integer>> silenceListener = _ -> {};
   private boolean quorumReachable;
   private List<Long> clockOriginsMillis = List.of();
   private int clockMajorityCount = 1;
@@ -90,7 +91,8 @@ public final class QuorumSession implements ControllerSession {
             settings,
             localReplicas,
             delays -> takeSample(localReplicas, delays),
-            this::applyView);
+            this::applyView,
+            brokerIds -> silenceListener.accept(brokerIds));
     heartbeatTrigger = sampler::sendHeartbeat;
     observer.watchControllers(sampler::setControllers);
     metadata.addListener(
@@ -148,6 +150,11 @@ public final class QuorumSession implements ControllerSession {
   @Override
   public boolean isQuorumReachable() {
     return quorumReachable;
+  }
+
+  @Override
+  public void setSilenceListener(Consumer<List<Integer>> listener) {
+    silenceListener = listener;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.quorumlog.node;
 
+import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.NodeSettings;
@@ -45,6 +46,9 @@ record RunningNode(Node node, SystemRuntime runtime) {
     runtime.setLogLevels(new LogbackLevels());
     Node node = role.startNode(runtime, settings);
     var monitor = new NodeMonitor(node, runtime, settings);
+    if (node instanceof BrokerNode broker && Boolean.getBoolean("quorumlog.watchdog")) {
+      runtime.getWatchdog().startProcess(broker.getLoop());
+    }
     runtime.startLoops();
     monitor.startServing();
     return new RunningNode(node, runtime);

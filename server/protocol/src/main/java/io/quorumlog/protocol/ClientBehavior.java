@@ -84,4 +84,19 @@ public enum ClientBehavior {
   public boolean retriesAdminCommit() {
     return this != LIBRDKAFKA;
   }
+
+  /** Whether a retriable error or a disconnection is known to cause only a refresh and a retry. */
+  boolean toleratesForcedRefresh() {
+    return this == JAVA || this == LIBRDKAFKA;
+  }
+
+  /** Whether a producer keeps waiting for responses from a broker that its metadata omits. */
+  boolean waitsForUnlistedBroker() {
+    return this == JAVA;
+  }
+
+  /** Whether FETCH_SESSION_TOPIC_ID_ERROR makes a consumer refresh its metadata. */
+  boolean refreshesOnFetchSessionError() {
+    return this == JAVA;
+  }
 }

@@ -8,13 +8,17 @@ import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.protocol.ClientRequest.BufferedResponse;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +35,9 @@ final class ClientConnection implements ConnectionHandler {
   /** For how long after a client's disconnect its waiting requests may still start. */
   private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** For how long {@link #releaseClient} waits for a request that it can refuse. */
+  private static final long MAX_RELEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final KafkaServer server;
   private final ClientSession session;
   private final Connection transport;
@@ -38,6 +45,7 @@ final class ClientConnection implements ConnectionHandler {
   private final Limits limits;
   private final long openNanos;
   private final ClientProfile profile;
+  private final ClientRelease release;
   private final ClientMemory.Account memoryAccount;
   private final RequestOrder order = new RequestOrder();
 
@@ -49,6 +57,9 @@ final class ClientConnection implements ConnectionHandler {
 
   /** The heap that the transport holds for the buffered response that it is sending. */
   private long sharedFrameBytes;
+
+  /** How many of {@link #inFlightRequests} must not lose their responses. */
+  private int unrepeatableCount;
 
   private int readSuspensionCount;
   private boolean readEnabled = true;
@@ -83,6 +94,7 @@ final class ClientConnection implements ConnectionHandler {
     profile =
         new ClientProfile(
             new WrittenTopics(sizeBytes -> server.tryChargeWrittenTopic(this, sizeBytes)));
+    release = new ClientRelease(server.acceptsDuplicates());
     openNanos = server.allocateOpenNanos();
     memoryAccount = memory.openAccount(this);
     session =
@@ -335,6 +347,9 @@ final class ClientConnection implements ConnectionHandler {
       }
       inFlightRequestBytes -= inFlightRequests.removeFirst().heapBytes;
       server.getAdmission().releaseRequest(oldest);
+      if (oldest.isUnrepeatable && --unrepeatableCount == 0) {
+        transport.allowReset();
+      }
       if (oldest.closeReason != null) {
         abortConnection("protocol.closed_by_handler", oldest.closeReason);
       }
@@ -359,6 +374,21 @@ final class ClientConnection implements ConnectionHandler {
                   });
       memoryAccount.releaseRequest();
       updateReadEnabled();
+    }
+  }
+
+  /** See {@link KafkaServer#releaseClients}. */
+  void releaseClient(@Nullable Predicate<MetadataRequestData> rebootstrapCondition) {
+    if (release.startRelease(profile.getBehavior(), rebootstrapCondition)) {
+      // A client's connections close one at a time, so that it sends Metadata on another of them.
+      EventLoop loop = server.getLoop();
+      loop.schedule(
+          loop.getRandom().nextLong(MAX_RELEASE_DELAY_NANOS / 10, MAX_RELEASE_DELAY_NANOS),
+          () -> {
+            if (unrepeatableCount == 0 && release.needsDisconnection(profile.getBehavior())) {
+              close();
+            }
+          });
     }
   }
 
@@ -406,7 +436,26 @@ final class ClientConnection implements ConnectionHandler {
 
   private void runHandler(RequestDecoder.DecodedRequest decoded, ClientRequest request) {
     server.getLoop().setTaskName(decoded.header().apiKey().name());
-    runContained(() -> decoded.handler().accept(request));
+    if (!release.recordRequest(decoded.header().apiKey(), decoded.body())) {
+      request.isUnrepeatable = true;
+      if (unrepeatableCount++ == 0 && !transport.forbidReset()) {
+        abortConnection(
+            "protocol.reset_by_watchdog",
+            "the watchdog has reset it, so the client repeats its requests");
+        return;
+      }
+    }
+    runContained(
+        () -> {
+          ApiMessage response =
+              release.takeResponse(
+                  profile.getBehavior(), decoded.body(), decoded.header().version());
+          if (response == null) {
+            decoded.handler().accept(request);
+          } else {
+            request.sendResponse(response);
+          }
+        });
   }
 
   /** The connection is not read meanwhile, so handlers still see its requests in order. */

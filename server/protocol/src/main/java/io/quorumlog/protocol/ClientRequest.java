@@ -42,6 +42,9 @@ final class ClientRequest implements RequestContext {
   /** Whether the body was decoded from a copy of the frame. */
   boolean bodyCopied;
 
+  /** Whether a repetition of the request would take effect twice. */
+  boolean isUnrepeatable;
+
   ClientRequest(
       ClientConnection connection,
       ApiStatistics statistics,

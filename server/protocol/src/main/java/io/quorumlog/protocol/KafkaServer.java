@@ -20,8 +20,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +50,7 @@ public final class KafkaServer {
   private final ClientMemory memory;
   private final DecodedRequestAdmission admission;
   private final int maxRequestBytes;
+  private final boolean acceptsDuplicates;
   private int maxConnectionCount;
   private final long sweepIntervalNanos;
 
@@ -95,6 +98,7 @@ public final class KafkaServer {
         BodyDecoder.createForWorker(limits.maxRequestFields(), memory.getMaxReservedBytes());
     maxRequestBytes =
         Math.min(settings.get(ProtocolSettings.MAX_REQUEST_BYTES), memory.getMaxReservedBytes());
+    acceptsDuplicates = settings.get(ProtocolSettings.RELEASE_ACCEPTS_DUPLICATES);
     setConnectionLimits(settings);
     sweepIntervalNanos =
         settings.get(ProtocolSettings.MAX_IDLE_TIME).toNanos() / Timing.SWEEPS_PER_IDLE_TIME;
@@ -139,6 +143,19 @@ public final class KafkaServer {
     maxConnectionCount = settings.get(ProtocolSettings.MAX_CONNECTIONS);
     maxHostConnectionCount = settings.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP);
     maxCountsByHost = settings.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP_OVERRIDES);
+  }
+
+  /**
+   * Makes the connected producers and consumers refresh their metadata, because another broker is
+   * silent. A Java producer also closes all its connections, if {@code rebootstrapCondition} is not
+   * null and holds for its Metadata request.
+   */
+  public void releaseClients(@Nullable Predicate<MetadataRequestData> rebootstrapCondition) {
+    connections.forEach(connection -> connection.releaseClient(rebootstrapCondition));
+  }
+
+  boolean acceptsDuplicates() {
+    return acceptsDuplicates;
   }
 
   public int getConnectionCount() {

@@ -77,6 +77,17 @@ public final class ProtocolSettings {
           Integer.MAX_VALUE,
           "The most fields in a request, lowered to fit the JVM. A partition takes 4 to 8.");
 
+  /**
+   * Shortens a stall of 30 to 60 s to about 1 s. It is off because the retries store some batches
+   * twice. Enable it if producers cannot use idempotence, and consumers tolerate duplicates. See
+   * journal/silent-brokers.md.
+   */
+  static final Setting<Boolean> RELEASE_ACCEPTS_DUPLICATES =
+      Setting.ofBoolean(
+          "silent.broker.duplicates.accept",
+          false,
+          "Whether producers without idempotence are freed from a silent broker too, although they then repeat batches that may be stored.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           MAX_REQUEST_BYTES,
@@ -88,7 +99,8 @@ public final class ProtocolSettings {
           MAX_BUFFERED_RESPONSE_BYTES,
           MAX_CLIENT_MEMORY_BYTES,
           REQUEST_READ_TIMEOUT,
-          MAX_REQUEST_FIELDS);
+          MAX_REQUEST_FIELDS,
+          RELEASE_ACCEPTS_DUPLICATES);
 
   private ProtocolSettings() {}
 

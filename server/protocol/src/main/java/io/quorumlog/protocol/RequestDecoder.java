@@ -7,6 +7,7 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the frames of one connection into requests, and refuses those that no handler may see. */
@@ -32,7 +33,11 @@ final class RequestDecoder {
   }
 
   /** A request and the call that serves it, which is valid only as long as the frame. */
-  record DecodedRequest(RequestHeader header, long heapBytes, Consumer<RequestContext> handler)
+  record DecodedRequest(
+      RequestHeader header,
+      long heapBytes,
+      @Nullable ApiMessage body,
+      Consumer<RequestContext> handler)
       implements Request {}
 
   /** A request whose body is too much work for the event loop, with a copy of that body. */
@@ -94,6 +99,7 @@ final class RequestDecoder {
           new RequestHeader(
               ApiKeys.SASL_AUTHENTICATE, (short) 0, 0, clientId, /* isBareToken= */ true),
           REQUEST_BASE_BYTES + token.length,
+          null,
           context -> session.handleBareToken(token, context));
     }
     short apiKeyId = frame.getShort(frame.readerIndex());
@@ -144,6 +150,7 @@ final class RequestDecoder {
     return new DecodedRequest(
         createHeader(ApiKeys.API_VERSIONS, (short) 0, correlationId),
         REQUEST_BASE_BYTES,
+        null,
         context -> context.sendResponse(apis.createUnsupportedVersionResponse()));
   }
 
@@ -153,6 +160,7 @@ final class RequestDecoder {
     return new DecodedRequest(
         header,
         REQUEST_BASE_BYTES + body.heapBytes(),
+        body.message(),
         context -> binding.handleRequest(body.message(), context));
   }
 

@@ -88,6 +88,19 @@ public interface Connection {
   boolean isOpen();
 
   /**
+   * Forbids the watchdog to reset this client connection while the node is frozen. Returns false if
+   * it has done so already.
+   */
+  default boolean forbidReset() {
+    return true;
+  }
+
+  /**
+   * Ends {@link #forbidReset} once the frames that have been sent so far have left this process.
+   */
+  default void allowReset() {}
+
+  /**
    * Returns whether the peer's kernel has just accepted this outbound connection, and its process
    * has not answered yet. The caller should suspend its timeout: a new connection would only wait
    * at the end of the same queue. It turns false after {@link Timing#QUERY_TIMEOUT_NANOS} at the

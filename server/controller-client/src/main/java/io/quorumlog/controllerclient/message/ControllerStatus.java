@@ -2,6 +2,7 @@ package io.quorumlog.controllerclient.message;
 
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.Voter;
+import java.util.List;
 
 /**
  * A controller's answer to a heartbeat, or its request for one. It requests one from every broker
@@ -13,6 +14,8 @@ import io.quorumlog.raft.Voter;
  * @param heartbeatSendNanos copied from the heartbeat that this answers, or 0
  * @param wallClockMillis the sender's clock, against which a broker without peers checks its own
  * @param isSoleVoter whether the sender's log names no other voter
+ * @param silentBrokerIds fenced brokers whose connections have stayed open. The active controller
+ *     reports each once.
  */
 public record ControllerStatus(
     int leaderEpoch,
@@ -21,7 +24,8 @@ public record ControllerStatus(
     boolean requestsHeartbeat,
     long heartbeatSendNanos,
     long wallClockMillis,
-    boolean isSoleVoter) {
+    boolean isSoleVoter,
+    List<Integer> silentBrokerIds) {
   public static final WireCodec<ControllerStatus> CODEC = WireCodec.forType(ControllerStatus.class);
 
   public ControllerStatus withoutLeader() {
@@ -32,6 +36,7 @@ public record ControllerStatus(
         requestsHeartbeat,
         heartbeatSendNanos,
         wallClockMillis,
-        isSoleVoter);
+        isSoleVoter,
+        silentBrokerIds);
   }
 }

@@ -107,6 +107,15 @@ final class HeartbeatServer {
     this.commitOffset = commitOffset;
   }
 
+  /** Tells every broker but the silent ones to free their clients. */
+  void announceSilentBrokers(List<Integer> brokerIds) {
+    for (InboundLink link : links) {
+      if (link.lastHeartbeat != null && !brokerIds.contains(link.lastHeartbeat.brokerId())) {
+        link.sendStatus(/* requestsHeartbeat= */ false, 0, brokerIds);
+      }
+    }
+  }
+
   /** Answers the latest query again, because an observation has changed. */
   void repeatReports() {
     for (InboundLink link : links) {
@@ -212,6 +221,11 @@ final class HeartbeatServer {
     }
 
     private void sendStatus(boolean requestsHeartbeat, long heartbeatSendNanos) {
+      sendStatus(requestsHeartbeat, heartbeatSendNanos, List.of());
+    }
+
+    private void sendStatus(
+        boolean requestsHeartbeat, long heartbeatSendNanos, List<Integer> silentBrokerIds) {
       if (connection.isWritable()) {
         connection.sendMessage(
             ControllerStatus.CODEC,
@@ -222,7 +236,8 @@ final class HeartbeatServer {
                 requestsHeartbeat,
                 heartbeatSendNanos,
                 loop.getWallClockMillis(),
-                isSoleVoter));
+                isSoleVoter,
+                silentBrokerIds));
         sentCommitOffset = commitOffset;
         hasSkippedAnswer = false;
       }

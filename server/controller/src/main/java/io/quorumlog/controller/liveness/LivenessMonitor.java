@@ -56,6 +56,7 @@ public final class LivenessMonitor {
   private final Standbys standbys;
   private final CrashDetector crashDetector;
   private final FailureDetector detector;
+  private final SilentBrokers silentBrokers;
   private final ProbeRouter probeRouter;
   private final LoopWatchdog watchdog;
   private final List<Runnable> crashWaiters = new ArrayList<>();
@@ -94,6 +95,7 @@ public final class LivenessMonitor {
     this.standbys = new Standbys(network, clock, timeouts, table, heaps, this::scheduleEvaluation);
     this.crashDetector = new CrashDetector(loop, timeouts, this::scheduleEvaluation);
     this.detector = new FailureDetector(clock, timeouts, table, standbys, crashDetector, image);
+    this.silentBrokers = new SilentBrokers(table, standbys);
     this.probeRouter = new ProbeRouter(loop, table, standbys);
     this.watchdog = new LoopWatchdog(loop, controllerLoop, clock, timeouts.controllerStallNanos());
 
@@ -126,6 +128,9 @@ public final class LivenessMonitor {
     loop.execute(
         () -> {
           detector.applyDelta(delta);
+          if (isActive) {
+            silentBrokers.applyDelta(delta);
+          }
           server.setCommitOffset(delta.image().getEndOffset());
         });
   }
@@ -223,6 +228,10 @@ public final class LivenessMonitor {
       listener.handleControllerStall(leaderEpoch);
     }
     evaluateBrokers();
+    List<Integer> silentBrokerIds = silentBrokers.takeSilentBrokerIds(detector.getImage());
+    if (!silentBrokerIds.isEmpty()) {
+      server.announceSilentBrokers(silentBrokerIds);
+    }
   }
 
   private long getCrashWaitNanos() {

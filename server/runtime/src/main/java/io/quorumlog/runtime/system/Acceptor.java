@@ -129,6 +129,7 @@ final class Acceptor {
             channel ->
                 binding.loop.runFailStop(
                     () -> {
+                      ResetPermit.expireOnClose(channel);
                       Transport.limitUnsentBytes(channel);
                       // The handler comes first, so that a connection above its limits costs no TLS
                       // engine.
@@ -139,6 +140,7 @@ final class Acceptor {
                       }
                     }));
     listener.pipeline().addFirst(new AcceptPacer(binding.loop));
+    loop.runtime.getWatchdog().watchListener(listener);
     listener.config().setAutoRead(true);
     return () -> {
       if (listener.isOpen() && !loop.runtime.isStopped()) {

@@ -55,6 +55,8 @@ final class SystemConnection implements Connection {
 
   private LongConsumer tlsStateListener = _ -> {};
   private int tlsInputBytes;
+  private @Nullable ResetPermit resetPermit;
+  private boolean allowsReset = true;
 
   private @Nullable ByteBuf output;
 
@@ -118,6 +120,7 @@ final class SystemConnection implements Connection {
   void attachChannel(Channel connected) {
     connectAttempt = null;
     channel = new MovableChannel(loop, this, connected);
+    resetPermit = ResetPermit.findPermit(connected);
     connected.pipeline().addLast(channel);
     connected.config().setAutoRead(true);
   }
@@ -301,6 +304,24 @@ final class SystemConnection implements Connection {
   }
 
   @Override
+  public boolean forbidReset() {
+    allowsReset = false;
+    return resetPermit == null || resetPermit.withdraw();
+  }
+
+  @Override
+  public void allowReset() {
+    allowsReset = true;
+    grantPermitIfFlushed();
+  }
+
+  private void grantPermitIfFlushed() {
+    if (resetPermit != null && allowsReset && sharedFrame == null && getUnsentBytes() == 0) {
+      resetPermit.grant();
+    }
+  }
+
+  @Override
   public String getRemoteHost() {
     return remoteHost;
   }
@@ -333,6 +354,7 @@ final class SystemConnection implements Connection {
     if (!open || channel == null) {
       return;
     }
+    grantPermitIfFlushed();
     boolean wasWritable = writable;
     writable = sharedFrame == null && channel.isWritable();
     if (writable && !wasWritable) {

@@ -126,6 +126,8 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
     SystemConnection.configureChannel(channel, loop);
     if (service == Service.RAFT) {
       SocketCloseOrder.closeFirstOnExit(loop, channel);
+    } else if (service == Service.HEARTBEAT) {
+      loop.runtime.getWatchdog().watchHeartbeatSocket(channel);
     }
     NetworkSecurity security = loop.runtime.getSecurity();
     TlsContext tls = security.findNodeTls();

@@ -88,6 +88,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private final HostResolver hostResolver = new HostResolver(resolver, InetAddress::getByName);
   private final NetworkSecurity security;
   private final RejectionLog rejectionLog = new RejectionLog();
+  private final Watchdog watchdog = new Watchdog();
 
   // Separate threads, so that a burst of clients cannot delay a handshake between nodes. A
   // connection has at most one task queued, and connections are limited.
@@ -343,6 +344,10 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   public NetworkSecurity getSecurity() {
     return security;
+  }
+
+  public Watchdog getWatchdog() {
+    return watchdog;
   }
 
   SecureRandom getSecureRandom() {

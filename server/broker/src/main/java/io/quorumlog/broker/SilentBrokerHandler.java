@@ -1,0 +1,73 @@
+package io.quorumlog.broker;
+
+import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.common.config.Setting;
+import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.KafkaServer;
+import io.quorumlog.protocol.KafkaUuids;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+
+/** Frees this broker's clients from fenced brokers whose connections nobody has closed. */
+final class SilentBrokerHandler {
+  static final Setting<Boolean> REBOOTSTRAPS_PRODUCERS =
+      Setting.ofBoolean(
+          "silent.broker.rebootstrap.enable",
+          true,
+          "Whether Java producers of a silent broker are told to reconnect through their bootstrap.servers. Disable it if those name only one broker.");
+
+  /** By then, a Java producer's own request timeout has closed the connection. */
+  private static final long RELEASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final BrokerServices services;
+  private final KafkaServer server;
+  private final Map<Integer, Long> releaseEndNanosByBrokerId = new TreeMap<>();
+
+  private SilentBrokerHandler(BrokerServices services, KafkaServer server) {
+    this.services = services;
+    this.server = server;
+  }
+
+  static void startHandling(BrokerServices services, KafkaServer server) {
+    services
+        .session()
+        .setSilenceListener(new SilentBrokerHandler(services, server)::releaseClients);
+  }
+
+  private void releaseClients(List<Integer> silentBrokerIds) {
+    long endNanos = services.loop().getNanos() + RELEASE_PERIOD_NANOS;
+    silentBrokerIds.forEach(brokerId -> releaseEndNanosByBrokerId.put(brokerId, endNanos));
+    services.runtime().countEvent("broker.clients_released");
+    server.releaseClients(
+        services.settings().get(REBOOTSTRAPS_PRODUCERS) ? this::namesAffectedTopic : null);
+  }
+
+  private boolean namesAffectedTopic(MetadataRequestData request) {
+    long nowNanos = services.loop().getNanos();
+    releaseEndNanosByBrokerId.values().removeIf(endNanos -> endNanos < nowNanos);
+    return request.topics() != null && request.topics().stream().anyMatch(this::isAffected);
+  }
+
+  /** The image no longer shows which partitions a silent broker has led, so each replica counts. */
+  private boolean isAffected(MetadataRequestTopic requested) {
+    TopicImage topic =
+        requested.name() == null || requested.name().isEmpty()
+            ? services
+                .metadata()
+                .getImage()
+                .getTopic(KafkaUuids.convertFromKafka(requested.topicId()))
+            : services.metadata().getImage().getTopic(requested.name());
+    for (int index = 0; topic != null && index < topic.getPartitionCount(); index++) {
+      for (int brokerId : topic.getPartition(index).replicas()) {
+        if (releaseEndNanosByBrokerId.containsKey(brokerId)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,101 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulation.check.Observation.ProducerSequence;
+import io.quorumlog.simulation.client.Acks;
+import io.quorumlog.simulation.client.ProducerBatch;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What broker 4 tells a Java producer while broker 1, which leads "orders", fails. */
+class ClientReleaseTest {
+  private final Scenario scenario = new Scenario();
+  private final TopicPartition other = scenario.cluster.createPartition("other", List.of(4, 5, 3));
+
+  @BeforeEach
+  void announceJavaClient() {
+    scenario.client.announceSoftware("apache-kafka-java", "4.4.0");
+  }
+
+  @Test
+  void makesIdempotentProducerOfSilentBrokerRebootstrapOnce() {
+    long producerId = startIdempotentProducer();
+
+    silenceBroker();
+
+    assertThat(produceValue("b", new ProducerSequence(producerId, 1)))
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(requestMetadata("orders")).isEqualTo(Errors.REBOOTSTRAP_REQUIRED);
+    assertThat(requestMetadata("orders")).isEqualTo(Errors.NONE);
+    assertThat(produceValue("b", new ProducerSequence(producerId, 1))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void keepsConnectionsOfProducerWithoutTopicOnSilentBroker() {
+    startIdempotentProducer();
+
+    silenceBroker();
+
+    assertThat(requestMetadata("other")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void leavesProducerWithoutIdempotenceAlone() {
+    assertThat(produceValue("a", null)).isEqualTo(Errors.NONE);
+
+    silenceBroker();
+
+    assertThat(produceValue("b", null)).isEqualTo(Errors.NONE);
+    assertThat(requestMetadata("orders")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void releasesNoClientAfterCrash() {
+    scenario.crashAndFence(1);
+    scenario.runForMillis(5000);
+
+    assertThat(scenario.getEventCount("broker.clients_released")).isZero();
+  }
+
+  private void silenceBroker() {
+    scenario.getMachine(1).losePower();
+    scenario.cluster.waitUntil(
+        "all survivors release clients",
+        () -> scenario.getEventCount("broker.clients_released") == 4);
+  }
+
+  private long startIdempotentProducer() {
+    long producerId =
+        scenario
+            .<Long>callClient(callback -> scenario.client.createProducerId(4, callback))
+            .getResult();
+    assertThat(produceValue("a", new ProducerSequence(producerId, 0))).isEqualTo(Errors.NONE);
+    return producerId;
+  }
+
+  private Errors produceValue(String value, @Nullable ProducerSequence sequence) {
+    var batch = new ProducerBatch(other, List.of(value), 0, Acks.ALL, sequence);
+    return scenario.startProduce(4, batch, false).waitForResult().error();
+  }
+
+  private Errors requestMetadata(String topic) {
+    var request =
+        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(topic)));
+    return Errors.forCode(
+        scenario
+            .<MetadataResponseData>callClient(
+                callback ->
+                    scenario.client.sendRequest(
+                        4, request, 13, MetadataResponseData.class, callback))
+            .getResult()
+            .errorCode());
+  }
+}
