@@ -14,7 +14,9 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Runs one benchmark, or one shard of it. */
 @Command(
@@ -41,6 +43,14 @@ public final class BenchCommand implements Callable<Integer> {
           "The directory for the results, and for the cluster that is started (default: a temporary one).")
   private @Nullable Path outputDirectory;
 
+  @Option(
+      names = "--first-faults",
+      description =
+          "Gives each fault its own run, so that no node or client has seen a fault before.")
+  private boolean isolatesFaults;
+
+  @Spec private CommandSpec spec = CommandSpec.create();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Workload workload = runOptions.readWorkload();
@@ -49,6 +59,14 @@ public final class BenchCommand implements Callable<Integer> {
         outputDirectory != null
             ? Files.createDirectories(outputDirectory)
             : Files.createTempDirectory("quorumlog-bench-");
+    if (isolatesFaults) {
+      if (runOptions.faultKinds.isEmpty() || clusterOptions.isAttached()) {
+        throw new StartupException(
+            "--first-faults needs --faults, and cannot be combined with --dir or --bootstrap-server");
+      }
+      return new FirstFaultRuns(spec.commandLine().getParseResult(), directory)
+          .runFaults(runOptions.faultKinds, runOptions.repeatCount);
+    }
     BenchResult result;
     try (LocalCluster cluster = clusterOptions.openCluster(workload, directory)) {
       var run = new BenchRun(workload, runOptions, cluster, clusterOptions);

@@ -299,7 +299,7 @@ final class ResultTable {
     }
   }
 
-  private static String formatSummary(FaultResult.@Nullable Summary summary) {
+  static String formatSummary(FaultResult.@Nullable Summary summary) {
     if (summary == null) {
       return "-";
     }
