@@ -61,7 +61,7 @@ The only other choice is to give up the tolerance of one rollback, as Raft does.
 | The controller's second needs prompt CPU time and syncs | An election takes several round trips and syncs. No protocol has a time bound on machines that have none. |
 | A broker that restarts without a controller majority serves nothing | It cannot know whether its disk was rolled back, or its partitions were moved. Its last process may have sent batches that it did not sync, so it needs a new leader epoch, which is a metadata change. |
 | A cut-off broker keeps its last ACLs and users | It cannot tell the cut from a controller outage, in which it must keep serving (promise 5). |
-| Default clients wait 30 or 60 s for a frozen broker | A frozen process sends nothing, and no other node can close the client's connection to it. Only the client's own timeout ends the wait. |
+| Some clients wait 30 or 60 s for a silent broker | [silent-brokers.md](silent-brokers.md) says which, and why. |
 | A move to a broker that is down waits | Nothing can be copied to it, and removing the old replica first would reduce the copies. |
 | A takeover during a change of controllers may need both majorities | A controller that lacks the change cannot know of it, so the quorums of both sets must intersect. |
 | A new cluster needs all controllers and a broker | Fewer empty controllers look the same as those of a cluster whose other members are unreachable. |

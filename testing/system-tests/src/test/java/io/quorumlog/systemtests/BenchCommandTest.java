@@ -53,6 +53,30 @@ class BenchCommandTest {
 
   @Test
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void givesEachFirstFaultItsOwnRun(@TempDir Path directory) throws Exception {
+    String table =
+        Commands.runQuorumlog(
+                "bench",
+                "--workload=smoke",
+                "--with=controllers=1,leanShare=0",
+                "--rate=200",
+                "--warmup=0",
+                "--duration=1",
+                "--faults=kill-broker",
+                "--repeat=2",
+                "--first-faults",
+                "--out",
+                directory)
+            .getSuccessfulOutput();
+
+    assertThat(table).containsPattern("first faults.*\\nkill-broker x2 ");
+    assertThat(directory.resolve("kill-broker-2/result.json"))
+        .content()
+        .contains("\"controllers\" : 1");
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
   void readsBacklogAndRebuildsBroker(@TempDir Path directory) throws Exception {
     String table =
         Commands.runQuorumlog(
