@@ -32,6 +32,8 @@ follows only where the host has not helped. A flag in the fencing record would h
 | Java consumer | A refresh, which `FETCH_SESSION_TOPIC_ID_ERROR` causes. It may choose the silent broker for that request, and its coordinator's connection is out of reach |
 | Java producer | It keeps waiting for an omitted broker. `REBOOTSTRAP_REQUIRED` closes all its connections, so it is sent only to idempotent producers, and only if they name a topic with a replica on that broker |
 
+The first version also closed connections with a batch in progress. `ProducerRetryTest` showed that librdkafka could then store it twice.
+
 **The rebootstrap has a risk.** The producer then knows only its `bootstrap.servers`. If it draws the dead one, all its partitions wait for the connection timeout. If that is the only one, it waits until the
 broker returns. No broker can see the list, so `silent.broker.rebootstrap.enable` turns this step off.
 

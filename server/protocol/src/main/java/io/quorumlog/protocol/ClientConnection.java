@@ -385,7 +385,8 @@ final class ClientConnection implements ConnectionHandler {
       loop.schedule(
           loop.getRandom().nextLong(MAX_RELEASE_DELAY_NANOS / 10, MAX_RELEASE_DELAY_NANOS),
           () -> {
-            if (unrepeatableCount == 0 && release.needsDisconnection(profile.getBehavior())) {
+            if (unrepeatableCount == 0
+                && release.needsDisconnection(profile.getBehavior(), inFlightRequests.isEmpty())) {
               close();
             }
           });

@@ -90,11 +90,14 @@ final class ClientRelease {
     return needsRefresh;
   }
 
-  /** Returns whether closing the connection is the only way left to cause the refresh. */
-  boolean needsDisconnection(ClientBehavior client) {
+  /**
+   * Returns whether closing the connection is the only way left to cause the refresh. A batch in
+   * progress keeps it open, because librdkafka may renumber a batch that has failed.
+   */
+  boolean needsDisconnection(ClientBehavior client, boolean isIdle) {
     return needsRefresh
         && !hasUnrepeatableBatches
-        && (hasProduced || !client.refreshesOnFetchSessionError());
+        && (hasProduced ? isIdle : !client.refreshesOnFetchSessionError());
   }
 
   /** Returns the response that replaces that of the request's handler, or null. */
