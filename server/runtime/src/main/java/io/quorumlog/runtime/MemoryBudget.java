@@ -18,8 +18,11 @@ public record MemoryBudget(long heapBytes, long directBytes) {
   /** This much of the metadata's peak footprint fits in the base and in the collector's margin. */
   private static final long UNCHARGED_METADATA_BYTES = 48L << 20;
 
-  /** The heap of one replica with its log and sessions (journal/long-tasks.md). */
-  private static final long REPLICA_HEAP_BYTES = 2000;
+  /**
+   * The heap of one replica with its sessions, both copies of its log's state, and its share of the
+   * extents (journal/retained-data.md).
+   */
+  private static final long REPLICA_HEAP_BYTES = 3000;
 
   /**
    * The heap percentages divide what the base leaves. A quarter of the direct memory remains for

@@ -50,7 +50,7 @@ public final class StorageSettings {
           64,
           2,
           65_536,
-          "The most in-memory index entries per partition.");
+          "The most in-memory index entries per partition. On a broker with over 270 replicas, small partitions get fewer.");
   public static final Setting<Integer> SEGMENT_BYTES =
       Setting.ofInt(
           "log.segment.bytes",

@@ -77,6 +77,7 @@ final class LogCompaction {
   private final long minMappedOffset;
 
   private final List<Extent> extents = new ArrayList<>();
+  private final int maxExtentCount;
   private final int maxKeyCount;
   private final long maxKeyMapBytes;
   private final CompactionJob.Owner owner;
@@ -121,6 +122,8 @@ final class LogCompaction {
     this.copiedOffset = firstOffset;
     this.committedOffset = firstOffset;
     this.offsetsByKey = new KeyOffsetMap(Math.max(log.startOffset, mappedOffset));
+    this.maxExtentCount =
+        Math.min(MAX_EXTENT_COUNT, context.state().extentBudget.getCompactedLimit(log));
     this.maxKeyCount = context.settings().get(StorageSettings.CLEANER_MAX_KEYS);
     this.maxKeyMapBytes =
         context.runtime().getMemoryBudget().getLimitBytes(MemoryBudget.Pool.STORAGE_INDEXES);
@@ -362,7 +365,7 @@ final class LogCompaction {
             rangeNumber,
             filtered.writerIndex(),
             BatchHeader.getIndexedTimestamp(filtered, 0)));
-    if (extents.size() > MAX_EXTENT_COUNT) {
+    if (extents.size() > maxExtentCount) {
       Extent.mergeCheapestPair(
           extents, 0, (first, second) -> first.sizeBytes() + second.sizeBytes());
     }

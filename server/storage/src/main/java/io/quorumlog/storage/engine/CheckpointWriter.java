@@ -18,6 +18,7 @@ import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.storage.state.Extent;
+import io.quorumlog.storage.state.ExtentBudget;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.SnapshotState;
 import io.quorumlog.storage.state.SpillState;
@@ -145,6 +146,7 @@ final class CheckpointWriter {
     this.producerFiles = new ProducerFileSet(previous.spilledProducers());
     this.previous = previous.withoutLogs();
     this.state = state;
+    state.extentBudget = ExtentBudget.divideAmong(state.logs.values());
     this.maxFileNumber = maxFileNumber;
     this.segmentSet = new SegmentSet(previous.segments(), getLastReservedNumber());
   }
@@ -224,6 +226,7 @@ final class CheckpointWriter {
   void replaceState(StoreState snapshot) {
     state.logs.putAll(snapshot.logs);
     state.hasUnacknowledgedLoss = snapshot.hasUnacknowledgedLoss;
+    state.featureLevel = snapshot.featureLevel;
   }
 
   /**
@@ -253,6 +256,7 @@ final class CheckpointWriter {
         });
     spillProducersIfLarge(logs);
     producerFiles.expireFiles(cutoffMillis);
+    state.extentBudget = ExtentBudget.divideAmong(logs.values());
 
     // Numbering continues from the checkpoint's number after a restart, so it must be the highest.
     int number = segmentSet.allocateNumber();
@@ -447,9 +451,14 @@ final class CheckpointWriter {
               number,
               tail.sumSizeBytes(0, committedCount),
               maxTimestampMillis);
-      log.extents = Extent.appendExtent(log.extents, extent, maxExtentCount);
+      log.extents = Extent.appendExtent(log.extents, extent);
       tail.removeFirst(committedCount);
     }
+    log.extents = Extent.limitExtents(log.extents, getExtentLimit(log));
+  }
+
+  private int getExtentLimit(LogState log) {
+    return Math.min(maxExtentCount, state.extentBudget.getLimit(log));
   }
 
   /**

@@ -112,6 +112,7 @@ final class Checkpointer {
   private final WriteAheadLog wal;
   private final GrowthLimit producerGrowth;
   private final GrowthLimit batchGrowth;
+  private final CachedBatchLimit cachedBatches;
   private final Listener listener;
   private final Worker worker;
   private final CleanerScheduler cleanerScheduler;
@@ -182,6 +183,7 @@ final class Checkpointer {
         runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.STORAGE_INDEXES)
             / INDEX_BYTES_PER_BATCH;
     this.batchGrowth = new GrowthLimit(maxBatchCount / 3, maxBatchCount);
+    this.cachedBatches = new CachedBatchLimit(maxBatchCount);
     this.listener = listener;
     this.worker = loop.createWorker("checkpoint");
     this.checkpointBytes = settings.get(StorageSettings.CHECKPOINT_BYTES);
@@ -266,8 +268,14 @@ final class Checkpointer {
         });
   }
 
-  void countAppendedBatch() {
+  void countAppendedBatch(long position) {
     batchGrowth.addGrowth(1);
+    cachedBatches.countBatch(position);
+  }
+
+  /** Returns the WAL position below which logs drop the index entries of checkpointed batches. */
+  long getMinCachedPosition() {
+    return Math.max(wal.getBuffer().getStartPosition(), cachedBatches.getMinPosition());
   }
 
   void requestCleaning() {

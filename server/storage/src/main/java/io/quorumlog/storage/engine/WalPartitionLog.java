@@ -292,7 +292,7 @@ final class WalPartitionLog implements PartitionLog {
       markStored();
       long position = wal.appendBatch(partitionId, state.highWatermark, batches, index, sizeBytes);
       state.applyBatch(batches, index, position, store.getCoarseTimeMillis());
-      store.getCheckpointer().countAppendedBatch();
+      store.getCheckpointer().countAppendedBatch(position);
       loggedHighWatermark = state.highWatermark;
       index += sizeBytes;
     }
@@ -501,7 +501,7 @@ final class WalPartitionLog implements PartitionLog {
     tail.removeFirst(
         Math.min(
             tail.findBatch(state.getCheckpointedOffset()),
-            tail.countBatchesBefore(wal.getBuffer().getStartPosition())));
+            tail.countBatchesBefore(store.getCheckpointer().getMinCachedPosition())));
     // A verification during the checkpoint has read the WAL, not the placeholders that replace it.
     if (stored.hasSkippedBatches()
         || (stored.hasUnreadableRange()

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.ToLongBiFunction;
 
 /**
- * An offset range of one partition that lies in the segments of a range of checkpoints. A partition
- * has a bounded number of extents, so memory does not grow with partitions x segments.
+ * An offset range of one partition that lies in the segments of a range of checkpoints. {@link
+ * ExtentBudget} bounds their number, so memory does not grow with the retained data.
  */
 public record Extent(
     long startOffset,
@@ -29,18 +29,17 @@ public record Extent(
     }
   }
 
-  /**
-   * Returns {@code extents} followed by {@code added}, with the smallest adjacent pair merged while
-   * they exceed {@code maxCount}.
-   */
-  public static List<Extent> appendExtent(List<Extent> extents, Extent added, int maxCount) {
-    List<Extent> result = new ArrayList<>(extents);
-    result.add(added);
+  /** Returns {@code extents} with the shortest pairs merged while they exceed {@code maxCount}. */
+  public static List<Extent> limitExtents(List<Extent> extents, int maxCount) {
     // Only the extents after the last compacted or patched one have adjacent checkpoint ranges.
-    int fixedCount = result.size();
-    while (fixedCount > 0 && result.get(fixedCount - 1).firstCheckpoint >= 0) {
+    int fixedCount = extents.size();
+    while (fixedCount > 0 && extents.get(fixedCount - 1).firstCheckpoint >= 0) {
       fixedCount--;
     }
+    if (extents.size() - fixedCount <= maxCount) {
+      return extents;
+    }
+    List<Extent> result = new ArrayList<>(extents);
     while (result.size() - fixedCount > maxCount) {
       mergeCheapestPair(
           result,
@@ -48,6 +47,13 @@ public record Extent(
           (first, second) -> second.lastCheckpoint - (long) first.firstCheckpoint);
     }
     return List.copyOf(result);
+  }
+
+  /** Returns an immutable list of {@code extents} and then {@code added}. */
+  public static List<Extent> appendExtent(List<Extent> extents, Extent added) {
+    Extent[] result = extents.toArray(new Extent[extents.size() + 1]);
+    result[extents.size()] = added;
+    return List.of(result);
   }
 
   /** Merges the adjacent pair, from {@code firstIndex} on, with the lowest {@code cost}. */

@@ -12,6 +12,9 @@ import java.util.Map;
 public final class StoreState {
   public final Map<PartitionId, LogState> logs = new LinkedHashMap<>();
 
+  /** The division at the last checkpoint. Only the checkpoint worker maintains it. */
+  public ExtentBudget extentBudget = ExtentBudget.divideAmong(logs.values());
+
   /** Whether lost WAL entries may have created logs that are now absent. */
   public boolean hasUnacknowledgedLoss;
 

@@ -156,6 +156,29 @@ class CheckpointTest {
   }
 
   @Test
+  void boundsIndexOfCachedBatchesByTheHeap() {
+    MemoryBudget budget = new MemoryBudget(8 << 20, 1L << 30);
+    harness.machine.setMemoryBudget(budget);
+    harness.setValue(StorageSettings.CACHE_BYTES, 64 << 20);
+    harness.setValue(StorageSettings.CHECKPOINT_BYTES, 32 << 20);
+    harness.startStore();
+    PartitionLog log = harness.openLog(0);
+    long maxBatchCount = budget.getLimitBytes(MemoryBudget.Pool.STORAGE_INDEXES) / 64;
+    for (int round = 0; round < 4; round++) {
+      for (int index = 0; index < maxBatchCount / 2; index++) {
+        log.appendBatches(TestBatch.createPlain(log.getEndOffset(), 0, 1).encode());
+      }
+      log.advanceHighWatermark(log.getEndOffset());
+      harness.waitForCheckpoint();
+    }
+
+    long endOffset = log.getEndOffset();
+    assertThat(log.readFromMemory(endOffset - maxBatchCount - 1, endOffset, 100)).isNull();
+    assertThat(log.readFromMemory(endOffset - maxBatchCount / 2, endOffset, 100)).isNotNull();
+    assertThat(harness.readSlice(log, 0, endOffset, 1).getEndOffset()).isEqualTo(1);
+  }
+
+  @Test
   void refusesCatchUpBeforeAppendsAndReportsWhenItResumes() {
     harness.setValue(StorageSettings.CACHE_BYTES, 1 << 24);
     harness.restartAfterPowerLoss();
