@@ -120,13 +120,12 @@ public final class BrokerNode implements Node {
             runtime.getDisk(), NodeIdentity.Role.BROKER, brokerId, loop.getRandom());
 
     LogStore store = WalLogStore.open(runtime, loop, settings);
-    boolean hasMetadataLog = StoredMetadataLog.isPresent(runtime.getDisk());
-    if (!hasMetadataLog) {
+    if (!StoredMetadataLog.isPresent(runtime.getDisk())) {
       MetadataLossMarker.markLogs(runtime.getDisk(), store);
     }
     history =
         new IncarnationHistory(
-            runtime, loop, identity, store.getRecoveredPosition(), hasMetadataLog);
+            runtime, loop, identity, store.getRecoveredPosition());
     // This sync listener must be the first, because the later ones send acknowledgements.
     store.addSyncListener(() -> history.recordSync(store.getSyncedPosition()));
     MetadataLoader metadata =

@@ -24,9 +24,6 @@ public final class FeatureLevels {
   /** The lowest level whose listed deletions have topic ids. */
   public static final int DELETED_TOPIC_IDS = 6;
 
-  /** The lowest level at which only an election or a leader drops an outdated commit bound. */
-  public static final int KEEPS_OUTDATED_BOUNDS = 5;
-
   /** The lowest level at which a group's record holds each distinct list of topic names once. */
   public static final int SHARES_TOPIC_LISTS = 6;
 

@@ -13,8 +13,4 @@ import java.util.UUID;
 public record EndedIncarnation(
     UUID incarnationId, long finalWalPosition, long recoveredWalPosition) {
   public static final long UNKNOWN_POSITION = -1;
-
-  /** Stands for the processes that a broker has discarded together with its metadata log. */
-  public static final EndedIncarnation DISCARDED =
-      new EndedIncarnation(new UUID(0, 0), UNKNOWN_POSITION, 0);
 }

@@ -61,23 +61,18 @@ public final class IncarnationHistory {
    *
    * @param recoveredWalPosition the WAL position before this process's first write, which could
    *     hide a rollback
-   * @param hasMetadataLog false discards all proofs. The operator deletes that log after the
-   *     controllers have lost entries, so their ISRs may list this broker although it has left them
    */
   public IncarnationHistory(
       NodeRuntime runtime,
       EventLoop loop,
       NodeIdentity identity,
-      long recoveredWalPosition,
-      boolean hasMetadataLog) {
+      long recoveredWalPosition) {
     this.runtime = runtime;
     this.loop = loop;
     this.directoryId = identity.directoryId();
     this.incarnationId = Uuids.createRandomUuid(loop.getRandom());
     this.recoveredWalPosition = recoveredWalPosition;
-    List<EndedIncarnation> stored = readPredecessors();
-    this.predecessors =
-        hasMetadataLog || stored.isEmpty() ? stored : List.of(EndedIncarnation.DISCARDED);
+    this.predecessors = readPredecessors();
     // The file is written first, because the new entry replaces the predecessor's position.
     if (!tryWriteFile(UNKNOWN_POSITION)) {
       scheduleWriteRetry();

@@ -53,8 +53,6 @@ public interface LocalReplicas {
    *     highWatermark} while this replica led
    * @param isHighWatermarkCurrent whether this replica leads and every committed record is below
    *     {@code highWatermark}
-   * @param hasDiscardedMetadata whether the data directory has ever lost its metadata log.
-   *     Otherwise it has applied no change that the controllers have lost.
    * @param walPosition a synced position at which the broker's WAL has this log, or 0
    */
   record ReplicaPosition(
@@ -66,11 +64,11 @@ public interface LocalReplicas {
       boolean damaged,
       boolean hasUnreadableTail,
       boolean isHighWatermarkCurrent,
-      boolean hasDiscardedMetadata,
+      
       long walPosition) {
     /** The position of a replica that does not lead, and knows of no commit and no deletion. */
     public ReplicaPosition(int caughtUpEpoch, long endOffset, boolean damaged) {
-      this(caughtUpEpoch, caughtUpEpoch, 0, 0, endOffset, damaged, false, false, false, 0);
+      this(caughtUpEpoch, caughtUpEpoch, 0, 0, endOffset, damaged, false, false, 0);
     }
 
     public ReplicaPosition withWalPosition(long syncedWalPosition) {
@@ -83,7 +81,7 @@ public interface LocalReplicas {
           damaged,
           hasUnreadableTail,
           isHighWatermarkCurrent,
-          hasDiscardedMetadata,
+          
           syncedWalPosition);
     }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
@@ -74,7 +75,7 @@ final class ScriptedBroker implements LocalReplicas {
                       runtime.getDisk(), NodeIdentity.Role.BROKER, id, loop.getRandom());
               var history =
                   new IncarnationHistory(
-                      runtime, loop, identity, walPosition, /* hasMetadataLog= */ true);
+                      runtime, loop, identity, walPosition);
               MetadataLoader loader = new MetadataLoader(loop);
               QuorumSession session =
                   new QuorumSession(

@@ -159,7 +159,7 @@ final class ImageEditor {
       case MetadataRecord.ChangeReplicas replacement -> {
         TopicEdit edit = editTopic(replacement.topicId());
         edit.editor.changeReplicas(replacement, minLeaderEpoch);
-        dropCommitBoundIfWritable(edit, replacement.change(), /* addsIsrMember= */ false);
+        dropCommitBoundIfWritable(edit, replacement.change());
         int partitionIndex = replacement.change().partitionIndex();
         edit.changedPartitionIndexes.set(partitionIndex);
         edit.reassignedChunkIndexes.set(partitionIndex / PartitionChunk.CAPACITY);
@@ -171,33 +171,23 @@ final class ImageEditor {
   private void changePartitions(ChangePartitions record) {
     TopicEdit edit = editTopic(record.topicId());
     for (PartitionChange change : record.changes()) {
-      boolean addsIsrMember = recoveryStates.hasCommitBounds() && edit.editor.addsIsrMember(change);
       edit.editor.changePartition(change, minLeaderEpoch);
       if (change.leaderId() != PartitionState.NO_LEADER) {
         recoveryStates =
             recoveryStates.dropReplacedDisks(record.topicId(), change.partitionIndex());
       }
-      dropCommitBoundIfWritable(edit, change, addsIsrMember);
+      dropCommitBoundIfWritable(edit, change);
       edit.changedPartitionIndexes.set(change.partitionIndex());
     }
   }
 
-  /**
-   * Only an election or a running leader adds an ISR member. Any other change may leave an ISR of
-   * stopped brokers that lack committed records, so it keeps an outdated bound.
-   */
   private void dropCommitBoundIfWritable(
-      TopicEdit edit, PartitionChange change, boolean addsIsrMember) {
+      TopicEdit edit, PartitionChange change) {
     if (recoveryStates.hasCommitBounds() && edit.editor.reachesMinIsr(change)) {
       recoveryStates =
           recoveryStates.dropCommitBound(
-              edit.topicId(), change.partitionIndex(), !addsIsrMember && keepsOutdatedBounds());
+              edit.topicId(), change.partitionIndex());
     }
-  }
-
-  /** A replay of a lower level must give the image that its snapshots hold. */
-  private boolean keepsOutdatedBounds() {
-    return features.level() >= FeatureLevels.KEEPS_OUTDATED_BOUNDS;
   }
 
   MetadataDelta buildDelta() {
@@ -220,7 +210,7 @@ final class ImageEditor {
       if (previousTopic != null && !Objects.equals(previousTopic.getConfig(), topic.getConfig())) {
         reconfiguredTopicIds.add(topic.getId());
         if (topic.getConfig().minInSyncReplicas() < previousTopic.getConfig().minInSyncReplicas()) {
-          recoveryStates = recoveryStates.dropCommitBounds(topic, keepsOutdatedBounds());
+          recoveryStates = recoveryStates.dropCommitBounds(topic);
         }
       }
       int slot = topics.putTopic(topic, edit.previousSlot, previousPartitionCount);

@@ -57,6 +57,9 @@ public record PartitionState(
     return (1 << replicas.length) - (1 << getOriginalReplicaCount());
   }
 
+  /** Returns the replicas for which an election without a proof waits. */
+  public int getCandidateMask() { return elrMask | unverifiedMask; }
+
   /** Returns the candidates that left an ISR which stayed large enough to commit without them. */
   public int getFormerMemberMask() {
     return unverifiedMask & ~elrMask;

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     that lacked acknowledged records, or {@link #NO_EPOCH}. A replica that has not caught up in
  *     this epoch or a later one may hold the last copy of those records.
  * @param commitBound null unless the partition has committed nothing since a leader reported it.
- *     The image drops it with any change that may bring the ISR to its minimum. An outdated one
- *     also needs an election or a proposal of the leader.
+ *     The image drops it with any change that may bring the ISR to its minimum.
  */
 public record RecoveryState(
     PartitionId partitionId, int uncleanLeaderEpoch, @Nullable CommitBound commitBound) {
@@ -21,38 +20,17 @@ public record RecoveryState(
   /**
    * In the log of the leader of {@code leaderEpoch}, every committed record is below the offset.
    */
-  public record CommitBound(int leaderEpoch, long endOffset) {
-    private static final int UNKNOWN_EPOCH = Integer.MAX_VALUE;
+  public record CommitBound(int leaderEpoch, long endOffset) {}
 
-    /**
-     * Returns whether the controllers may have lost later changes of the partition. The records
-     * below {@code endOffset} are then committed, but any replica may have further ones.
-     */
-    public boolean mayBeOutdated() {
-      return leaderEpoch == UNKNOWN_EPOCH;
+  /** Drops a bound with the highest leader epoch, which proves nothing. Levels up to 5 can hold one. */
+  public RecoveryState {
+    if (commitBound != null && commitBound.leaderEpoch() == Integer.MAX_VALUE) {
+      commitBound = null;
     }
-  }
-
-  /** Returns this state with a bound that {@link CommitBound#mayBeOutdated}. */
-  public RecoveryState withOutdatedBound() {
-    return withCommitBound(
-        new CommitBound(
-            CommitBound.UNKNOWN_EPOCH, commitBound == null ? 0 : commitBound.endOffset()));
   }
 
   public RecoveryState withCommitBound(@Nullable CommitBound bound) {
     return new RecoveryState(partitionId, uncleanLeaderEpoch, bound);
-  }
-
-  public boolean hasOutdatedBound() {
-    return commitBound != null && commitBound.mayBeOutdated();
-  }
-
-  /** Returns the replicas for which an election without a proof waits. */
-  public int getCandidateMask(PartitionState state) {
-    return hasOutdatedBound()
-        ? state.computeMask(state.replicas())
-        : state.elrMask() | state.unverifiedMask();
   }
 
   boolean isEmpty() {

@@ -77,23 +77,23 @@ public final class RecoveryStates {
   }
 
   /** Drops the commit bounds of the partitions whose ISR reaches a lowered min ISR. */
-  RecoveryStates dropCommitBounds(TopicImage topic, boolean keepsOutdatedBounds) {
+  RecoveryStates dropCommitBounds(TopicImage topic) {
     RecoveryStates result = this;
     for (int index = 0; index < topic.getPartitionCount() && result.hasCommitBounds(); index++) {
       PartitionState state = topic.getPartition(index);
       if (Integer.bitCount(state.isrMask()) >= topic.getConfig().getEffectiveMinIsr(state)) {
-        result = result.dropCommitBound(topic.getId(), index, keepsOutdatedBounds);
+        result = result.dropCommitBound(topic.getId(), index);
       }
     }
     return result;
   }
 
-  RecoveryStates dropCommitBound(UUID topicId, int partitionIndex, boolean keepsOutdatedBound) {
+  RecoveryStates dropCommitBound(UUID topicId, int partitionIndex) {
     if (!hasCommitBounds()) {
       return this;
     }
     RecoveryState state = getState(new PartitionId(topicId, partitionIndex));
-    return state.commitBound() == null || (keepsOutdatedBound && state.hasOutdatedBound())
+    return state.commitBound() == null 
         ? this
         : replaceState(state.withCommitBound(null));
   }

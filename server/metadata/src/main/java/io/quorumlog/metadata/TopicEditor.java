@@ -84,11 +84,6 @@ final class TopicEditor {
     }
   }
 
-  /** Returns whether {@code change}, which must not be applied yet, adds a replica to the ISR. */
-  boolean addsIsrMember(PartitionChange change) {
-    return (change.isrMask() & ~getPartition(change).isrMask()) != 0;
-  }
-
   /** Returns whether the ISR of {@code change} is large enough to commit. */
   boolean reachesMinIsr(PartitionChange change) {
     return Integer.bitCount(change.isrMask()) >= config.getEffectiveMinIsr(getPartition(change));

@@ -23,7 +23,6 @@ public final class IsrChanges {
   private final ChangeBatch batch;
   private final LeaderSelector selector;
   private final Set<PartitionId> changedPartitions = new HashSet<>();
-  private final List<RecoveryState> changedRecoveryStates = new ArrayList<>();
 
   /** Starts one batch, which may serve several requests. */
   public IsrChanges(ClusterImage image, IntUnaryOperator leaderCounts) {
@@ -46,11 +45,7 @@ public final class IsrChanges {
   }
 
   public List<MetadataRecord> buildRecords() {
-    List<MetadataRecord> records = new ArrayList<>(batch.buildRecords());
-    if (!changedRecoveryStates.isEmpty()) {
-      records.add(new MetadataRecord.SetRecoveryStates(changedRecoveryStates));
-    }
-    return records;
+    return batch.buildRecords();
   }
 
   private Outcome decideProposal(ChangeIsrs request, IsrProposal proposal) {
@@ -96,11 +91,6 @@ public final class IsrChanges {
     boolean hasAllWalPositions =
         proposal.isr().stream()
             .allMatch(member -> member.walPosition() != IsrProposal.NO_WAL_POSITION);
-    RecoveryState recovery = image.getRecoveryStates().getState(partitionId);
-    if (releasesElr && hasAllWalPositions && recovery.hasOutdatedBound()) {
-      // Every member runs and has synced the committed records, so this ISR is current.
-      changedRecoveryStates.add(recovery.withCommitBound(null));
-    }
     // The positions are later than every record that a replica outside the leader's ISR has
     // acknowledged, so a rollback that loses such a record is detected without that replica. A
     // member that this proposal removes acknowledges records until the leader applies the removal.

@@ -33,10 +33,6 @@ import org.jspecify.annotations.Nullable;
  * acknowledged records, so it leads until a follower has copied them. And no log leads that ends
  * below an offset which is known to be committed. A log whose last records no follower can copy is
  * passed over, and saves the readable ones as after an unclean election.
- *
- * <p>If the controllers may have lost changes of the partition, no log has a proof, and every
- * replica is a candidate. If one has no log, the partition may have moved, and nobody leads until
- * that move is repeated.
  */
 public final class RecoveryRule {
   private static final Comparator<ReplicaPosition> COMPLETENESS =
@@ -98,7 +94,7 @@ public final class RecoveryRule {
       ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
     RecoveryState recovery = image.getRecoveryStates().getState(partitionId);
     List<ReplicaPosition> positions = new ArrayList<>(state.replicas().length);
-    int candidateMask = recovery.getCandidateMask(state);
+    int candidateMask = state.getCandidateMask();
     boolean missesActiveBroker = false;
     boolean missesInactiveBroker = false;
     boolean missesUnregisteredBroker = false;
@@ -140,8 +136,7 @@ public final class RecoveryRule {
     }
     if (intactElrCount == 0
         || best == null
-        || (recovery.hasOutdatedBound()
-            && (best.getLatestEpoch() < 0 || mayHaveMoved(image, partitionId, state, answers)))
+        
         || best.endOffset() < findCommittedOffset(recovery, positions)) {
       return new Outcome.NoCompleteReplica();
     }
@@ -190,36 +185,10 @@ public final class RecoveryRule {
   }
 
   /**
-   * Returns whether an original replica has deleted its log, as after a move, and the target
-   * replicas do not all have one. Any remaining log may then be that of a broker which missed the
-   * move.
+   * Returns whether the log is no candidate, and belongs to a history that an unclean election or a metadata recovery has ended. Its epoch then says nothing about its completeness.
    */
-  private static boolean mayHaveMoved(
-      ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
-    int absentLogMask = 0;
-    int deletedLogMask = 0;
-    for (int brokerId : state.replicas()) {
-      ReplicaPosition position = answers.findPosition(partitionId, brokerId);
-      if (position != null
-          && position.getLatestEpoch() < 0
-          && !Objects.requireNonNull(image.getBroker(brokerId)).rolledBack()) {
-        absentLogMask |= state.getReplicaBit(brokerId);
-        // A broker that has applied a lost move halts until its metadata log is deleted.
-        deletedLogMask |= position.hasDiscardedMetadata() ? state.getReplicaBit(brokerId) : 0;
-      }
-    }
-    return (deletedLogMask & ~state.getAddedMask()) != 0
-        && (absentLogMask & state.computeMask(state.getTargetReplicas())) != 0;
-  }
-
-  /**
-   * Returns whether the log is no candidate, and belongs to a history that an unclean election or a
-   * metadata recovery has ended. Its epoch then says nothing about its completeness.
-   */
-  private static boolean isSuperseded(
-      PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
-    return (recovery.getCandidateMask(state) & state.getReplicaBit(brokerId)) == 0
-        && position.getLatestEpoch() < recovery.uncleanLeaderEpoch();
+  private static boolean isSuperseded(PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
+    return (state.getCandidateMask() & state.getReplicaBit(brokerId)) == 0 && position.getLatestEpoch() < recovery.uncleanLeaderEpoch();
   }
 
   /** Returns an offset that every complete log reaches. */
@@ -268,9 +237,8 @@ public final class RecoveryRule {
   /** Returns whether the undamaged log of an ISR or ELR member is known to be complete. */
   static boolean hasProof(
       PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
-    return !recovery.hasOutdatedBound()
-        && ((state.unverifiedMask() & state.getReplicaBit(brokerId)) == 0
-            || reachesBound(position, recovery.commitBound()));
+    return (state.unverifiedMask() & state.getReplicaBit(brokerId)) == 0
+            || reachesBound(position, recovery.commitBound());
   }
 
   private static boolean reachesBound(ReplicaPosition position, @Nullable CommitBound bound) {

@@ -166,9 +166,8 @@ public final class IsrState {
                 && joiningMask == 0
                 && hasElectableElrMember());
     boolean shouldResign = needsElection || (leader.isDamaged() && hasFollowers());
-    // With an outdated bound, any replica may be a former member.
     boolean hasFormerMembers =
-        (state.getFormerMemberMask() != 0 || getRecoveryState().hasOutdatedBound())
+        state.getFormerMemberMask() != 0
             && !isBelowMinimum();
     if (proposalPending
         || (targetMask == state.isrMask()
@@ -241,12 +240,11 @@ public final class IsrState {
         provenMask |= bound != null && follower.reachesBound(bound) ? follower.getReplicaBit() : 0;
       }
     }
-    int awaitedMask = getSuccessorMask() | recovery.getCandidateMask(state);
-    return ((intactElrMask & ~state.unverifiedMask()) != 0 && !recovery.hasOutdatedBound())
+    return (intactElrMask & ~state.unverifiedMask()) != 0
         // An unverified member ranks behind this log for as long as it can still catch up with it.
         || (intactElrMask != 0
             && leader.hasUnreadableTail()
-            && ((intactElrMask & provenMask) != 0 || (missingMask & awaitedMask) == 0));
+            && ((intactElrMask & provenMask) != 0 || (missingMask & getSuccessorMask()) == 0));
   }
 
   /** Returns the bit of the only replica that a reassignment in progress keeps, or 0. */

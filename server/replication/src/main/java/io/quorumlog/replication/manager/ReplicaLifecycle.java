@@ -56,10 +56,6 @@ final class ReplicaLifecycle {
     this.lossMarker = MetadataLossMarker.readFrom(environment.runtime().getDisk());
   }
 
-  boolean hasDiscardedMetadata() {
-    return lossMarker != null;
-  }
-
   void applyDelta(MetadataDelta delta) {
     ClusterImage image = delta.image();
     if (brokerEpoch == ControllerSession.UNREGISTERED

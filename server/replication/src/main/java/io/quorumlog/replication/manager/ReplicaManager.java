@@ -1,5 +1,6 @@
 package io.quorumlog.replication.manager;
 
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -246,7 +247,6 @@ public final class ReplicaManager implements Replicas {
         log.hasLostTail() || log.hasUnreadableRange() || log.needsSnapshot(),
         replica != null && replica.hasUnreadableTail(),
         replica != null && replica.isHighWatermarkCurrent(),
-        lifecycle.hasDiscardedMetadata(),
         /* walPosition= */ 0);
   }
 
