@@ -24,7 +24,7 @@ Only the last was built. The others were rejected by argument or by the model.
 ## Design
 
 A deletion stores the distinct member sets of its partitions. The active controller releases the name at the heartbeat check that already delayed a creation,
-so the only new cost is one metadata entry. Blocked reservations have no bound, but each is about as small as the topic that it replaces.
+so the only new cost is one metadata entry. Blocked reservations count toward the metadata limit, so they end the creation of topics before they fill a heap.
 
 The image also remembers a process whose registration was removed or replaced. Without that, an empty broker on a new machine would vouch for its predecessor.
 The statement ends when the broker registers or is unfenced; a permanent one fails in the model.
@@ -32,9 +32,24 @@ The statement ends when the broker registers or is unfenced; a permanent one fai
 The first model failed for the chosen rule: a replaced process followed a leader that had already added its replacement. The code excludes that, because a link
 with an older broker epoch is refused (`Hello.isAcceptable`). The rule depends on that check, and the model now has it.
 
+## Copies of a broker
+
+The first version took a process with its predecessor's directory id *or* address for a restart. In the simulator a copy of a cut-off broker's disk then vouched for
+its original: for a name, for `recover`, and, which had been overlooked, for the ordinary election of a sole replica.
+
+| Option | Result |
+|---|---|
+| Refuse such a registration | An operator after every crash of a container whose address changes |
+| Treat a copy as an empty disk | Elections would stop waiting for what may be the only complete log |
+| Compare machine ids | Cloned machines share one, and containers have none |
+| **Detach the predecessor unless it provably ended, and count it wherever its successor is an unverified member** | Passes with `-DCOPY`; the old rule fails |
+
+The proof already existed: a final WAL position comes from a clean shutdown, or from the same kernel's memory under the directory's lock. The cost is one
+`confirm-stopped` before `recover` after a disk was replaced, and after all members of a partition have lost power and changed their addresses.
+
 ## Limits
 
-- A process with its predecessor's directory id or address counts as a restart. A copied disk, or a host name that moves while the old machine runs, breaks that.
-  Requiring both would need an operator after every replaced disk and every changed pod address.
+- A process with both its predecessor's address and a current copy of its disk counts as a restart. Take two runs: in one a sole replica loses power and boots. In the other
+  it is cut off, and a block-level copy boots under its address. The controllers receive the same bytes in both. Refusing the second means an operator after every power loss.
 - A cleanly stopped sole replica needs the statement too, because the metadata does not record that a shutdown has completed.
 - Level 5 stores none of this, so it waits only for unfenced brokers.

@@ -1,5 +1,7 @@
 // check: pass safety
 // check: pass safety -DCOORDINATOR
+// check: pass safety -DCOPY
+// check: fail safety -DCOPY -DCOPY_IS_RESTART
 // check: fail safety -DFENCING_IS_PROOF
 // check: fail safety -DCOORDINATOR -DFENCING_IS_PROOF
 // check: fail safety -DUNREGISTRATION_IS_PROOF
@@ -8,7 +10,7 @@
 // check: fail safety -DPERMANENT_CONFIRMATION
 /*
  * The handover of one partition, or of its topic's name, to brokers that the old leader does not
- * need. HandoverRule, HandoverEditor and DeletedTopicNames implement it.
+ * need. HandoverRule, ProcessSuccession and DeletedTopicNames implement it.
  *
  * Properties: no leader can commit when an operator's election starts, or once the name of the
  * deleted topic is released. With COORDINATOR the partition holds offsets and outlives the topic,
@@ -16,10 +18,11 @@
  *
  * Any link may be cut for any time, so a process applies metadata only when it chooses to. The min
  * ISR is 1, which permits the most commits. A process that is replaced on another machine keeps
- * running. The operator's statements are true.
+ * running. With COPY its replacement has a copy of its disk, and inherits its membership unverified.
+ * The operator's statements are true.
  *
  * Omitted: records, reassignments, pending ISR proposals (they only add members that a leader
- * needs), and copies of a data directory.
+ * needs), and a copy that also takes the address of its original.
  */
 #define COUNT 3
 #define MAX_EPOCH 3
@@ -41,6 +44,7 @@ byte runningMask = ALL;
 byte epoch = 1, leaderId = 0, memberMask = ALL;
 byte unfencedMask = ALL, registeredMask = ALL, confirmedMask;
 bool isDetached, isDetachedAfterDeletion, isDeleted, isReleased;
+byte unverifiedMask;
 
 /* A broker refuses the links of a process whose replacement it has applied. */
 #define FOLLOWS(id, view) \
@@ -78,7 +82,8 @@ bool isDetached, isDetachedAfterDeletion, isDeleted, isReleased;
 #endif
 
 #define IS_STALE_MEMBER(id) \
-  (!HAS(PROOF_MASK & TRUSTED_MASK, id) || (replacedId == id && isDetachedAfterDeletion))
+  (!HAS(PROOF_MASK & TRUSTED_MASK, id) || (replacedId == id && isDetachedAfterDeletion) || \
+   (HAS(unverifiedMask, id) && isDetached))
 #define HAS_NO_STALE_PROCESS(id) (HAS(TRUSTED_MASK, id) && !(replacedId == id && isDetached))
 #define PERMITS_HANDOVER \
   (memberMask != 0 -> !ALL_BROKERS(IS_STALE_MEMBER) : ALL_BROKERS(HAS_NO_STALE_PROCESS))
@@ -129,18 +134,22 @@ proctype runBroker(byte id) {
        registeredMask = registeredMask & ~BIT(id);
        memberMask = (EXISTS -> memberMask & ~BIT(id) : memberMask)
      }
-  :: d_step { /* Another machine takes the id, with an empty disk. Brokers 1 and 2 are symmetric. */
+  :: d_step { /* Another machine takes the id. Brokers 1 and 2 are symmetric. */
        id < 2 && replacedId == NONE && HAS(runningMask & ~unfencedMask, id) ->
        replacedId = id;
        replacedView.epoch = views[id].epoch;
        replacedView.memberMask = views[id].memberMask;
        replacedView.hasDeletion = views[id].hasDeletion;
-#ifndef REPLACEMENT_IS_PROOF
+#if !defined(REPLACEMENT_IS_PROOF) && !defined(COPY_IS_RESTART)
        isDetached = true;
        isDetachedAfterDeletion = !EXISTS;
 #endif
        registeredMask = registeredMask | BIT(id);
+#ifdef COPY
+       unverifiedMask = (EXISTS -> BIT(id) : 0);
+#else
        memberMask = (EXISTS -> memberMask & ~BIT(id) : memberMask);
+#endif
        applyMetadata(id)
      }
   :: d_step { /* The operator stops any replaced process, and runs confirm-stopped. */
@@ -157,6 +166,7 @@ proctype runBroker(byte id) {
   :: d_step { /* The leader adds this replica, and needs it from its proposal on. */
        EXISTS && leaderId != NONE && HAS_ANSWERED(leaderId) && HAS_ANSWERED(id) ->
        memberMask = memberMask | BIT(id);
+       unverifiedMask = unverifiedMask & ~BIT(id);
        applyMetadata(leaderId)
      }
   :: d_step { /* The leader releases this replica. */
@@ -164,7 +174,16 @@ proctype runBroker(byte id) {
        memberMask = memberMask & ~BIT(id)
      }
   :: d_step { /* An election among the members. */
-       EXISTS && epoch < MAX_EPOCH && leaderId != id && HAS(memberMask & unfencedMask, id) ->
+       EXISTS && epoch < MAX_EPOCH && leaderId != id && HAS(memberMask & unfencedMask, id) &&
+       !HAS(unverifiedMask, id) ->
+       leaderId = id;
+       epoch++
+     }
+  :: d_step { /* An election of an unverified member, after all active ones have answered. */
+       EXISTS && epoch < MAX_EPOCH && leaderId == NONE && HAS(memberMask & unverifiedMask, id) &&
+       HAS_ANSWERED(id) && ALL_BROKERS(IS_CURRENT_OR_FENCED) && PERMITS_HANDOVER ->
+       assert(!ANY_PROCESS(COMMITS));
+       unverifiedMask = 0;
        leaderId = id;
        epoch++
      }
@@ -174,6 +193,7 @@ proctype runBroker(byte id) {
        assert(!ANY_PROCESS(COMMITS));
        leaderId = id;
        memberMask = BIT(id);
+       unverifiedMask = 0;
        epoch++
      }
   od

@@ -123,9 +123,7 @@ public final class BrokerNode implements Node {
     if (!StoredMetadataLog.isPresent(runtime.getDisk())) {
       MetadataLossMarker.markLogs(runtime.getDisk(), store);
     }
-    history =
-        new IncarnationHistory(
-            runtime, loop, identity, store.getRecoveredPosition());
+    history = new IncarnationHistory(runtime, loop, identity, store.getRecoveredPosition());
     // This sync listener must be the first, because the later ones send acknowledgements.
     store.addSyncListener(() -> history.recordSync(store.getSyncedPosition()));
     MetadataLoader metadata =

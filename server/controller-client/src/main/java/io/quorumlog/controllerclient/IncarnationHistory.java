@@ -63,10 +63,7 @@ public final class IncarnationHistory {
    *     hide a rollback
    */
   public IncarnationHistory(
-      NodeRuntime runtime,
-      EventLoop loop,
-      NodeIdentity identity,
-      long recoveredWalPosition) {
+      NodeRuntime runtime, EventLoop loop, NodeIdentity identity, long recoveredWalPosition) {
     this.runtime = runtime;
     this.loop = loop;
     this.directoryId = identity.directoryId();

@@ -64,7 +64,6 @@ public interface LocalReplicas {
       boolean damaged,
       boolean hasUnreadableTail,
       boolean isHighWatermarkCurrent,
-      
       long walPosition) {
     /** The position of a replica that does not lead, and knows of no commit and no deletion. */
     public ReplicaPosition(int caughtUpEpoch, long endOffset, boolean damaged) {
@@ -81,7 +80,6 @@ public interface LocalReplicas {
           damaged,
           hasUnreadableTail,
           isHighWatermarkCurrent,
-          
           syncedWalPosition);
     }
 

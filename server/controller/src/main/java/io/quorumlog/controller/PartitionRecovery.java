@@ -108,6 +108,12 @@ final class PartitionRecovery implements ReplicaAnswers {
       return;
     }
     markChanged(delta.changedPartitions());
+    for (int brokerId :
+        delta.previousImage().getHandovers().detachedProcessesByBrokerId().keySet()) {
+      if (!delta.image().getHandovers().detachedProcessesByBrokerId().containsKey(brokerId)) {
+        markChanged(delta.image().listPartitionsOfBroker(brokerId));
+      }
+    }
     for (int brokerId : delta.changedBrokerIds()) {
       BrokerRegistration previous = delta.previousImage().getBroker(brokerId);
       BrokerRegistration current = delta.image().getBroker(brokerId);

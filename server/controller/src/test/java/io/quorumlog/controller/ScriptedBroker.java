@@ -1,12 +1,12 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.controllerclient.IncarnationHistory;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.LocalReplicas;
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.QuorumSession;
 import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.PeerObservation;
@@ -73,9 +73,7 @@ final class ScriptedBroker implements LocalReplicas {
               NodeIdentity identity =
                   NodeIdentity.loadOrCreate(
                       runtime.getDisk(), NodeIdentity.Role.BROKER, id, loop.getRandom());
-              var history =
-                  new IncarnationHistory(
-                      runtime, loop, identity, walPosition);
+              var history = new IncarnationHistory(runtime, loop, identity, walPosition);
               MetadataLoader loader = new MetadataLoader(loop);
               QuorumSession session =
                   new QuorumSession(

@@ -1,7 +1,6 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.metadata.Handovers.DetachedProcess;
-import io.quorumlog.metadata.Handovers.Location;
 import io.quorumlog.metadata.Handovers.Reservation;
 import java.util.Collections;
 import java.util.List;
@@ -44,24 +43,17 @@ final class HandoverEditor {
     stoppedBrokerIds.remove(brokerId);
   }
 
-  void registerProcess(@Nullable BrokerRegistration previous, BrokerRegistration successor) {
-    DetachedProcess detached = detachedProcesses.get(successor.brokerId());
-    Location location = detached == null ? null : detached.location();
-    if (location != null && location.isTakenOverBy(successor)) {
-      detachedProcesses.remove(successor.brokerId());
-    }
-    if (previous != null && !Location.fromRegistration(previous).isTakenOverBy(successor)) {
-      detachProcess(previous);
-    }
-    markRunning(successor.brokerId());
+  void endDetachedProcess(int brokerId) {
+    detachedProcesses.remove(brokerId);
   }
 
   void detachProcess(BrokerRegistration broker) {
     if (!stoppedBrokerIds.contains(broker.brokerId())) {
       detachedProcesses.merge(
           broker.brokerId(),
-          new DetachedProcess(endOffset, Location.fromRegistration(broker)),
-          (_, _) -> new DetachedProcess(endOffset, /* location= */ null));
+          new DetachedProcess(
+              endOffset, broker.incarnationId(), broker.directoryId(), broker.internalEndpoint()),
+          DetachedProcess::mergeWith);
     }
   }
 

@@ -3,12 +3,14 @@ package io.quorumlog.metadata;
 import io.quorumlog.common.Endpoint;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The facts by which the controller decides whether a deposed leader could still acknowledge.
- * Nothing is dropped for its age or for a size limit.
+ * Nothing is dropped for its age or for a size limit. {@link MetadataFootprint} charges the
+ * reservations, so they limit new topics instead.
  *
  * @param reservationsByName the names of deleted topics that may not be used yet
  * @param detachedProcessesByBrokerId the processes that have lost their registration and may run
@@ -24,31 +26,38 @@ public record Handovers(
   /**
    * Brokers of which one must have applied current metadata, or have stopped.
    *
-   * @param includesEarlierProcesses whether that also applies to the processes of that broker which
-   *     were already detached when the condition was computed
+   * @param unverifiedIds those of {@code brokerIds} whose membership may come from a copied disk,
+   *     so that the process on the original disk counts too
+   * @param includesEarlierProcesses whether all processes count that were already detached when the
+   *     condition was computed
    */
-  public record Condition(List<Integer> brokerIds, boolean includesEarlierProcesses) {}
+  public record Condition(
+      List<Integer> brokerIds, List<Integer> unverifiedIds, boolean includesEarlierProcesses) {}
 
   /** The conditions of a deleted topic's partitions, and the end offset of its deletion. */
   public record Reservation(long endOffset, List<Condition> conditions) {}
 
   /**
-   * A process whose registration was removed or replaced by the entry that ends at {@code
-   * endOffset}.
-   *
-   * @param location null if this stands for several processes, of which the last was detached there
+   * The processes of one broker that lost their registrations without a proof that they had ended,
+   * the last one by the entry that ends at {@code endOffset}. A field in which they differ is null.
    */
-  public record DetachedProcess(long endOffset, @Nullable Location location) {}
-
-  /** The data directory and the address of a process. Each has one owner at a time. */
-  public record Location(UUID directoryId, Endpoint internalEndpoint) {
-    static Location fromRegistration(BrokerRegistration broker) {
-      return new Location(broker.directoryId(), broker.internalEndpoint());
+  public record DetachedProcess(
+      long endOffset,
+      @Nullable UUID incarnationId,
+      @Nullable UUID directoryId,
+      @Nullable Endpoint internalEndpoint) {
+    /** Returns whether {@code broker} may run on a copy of such a process's directory. */
+    public boolean mayBeOriginalOf(BrokerRegistration broker) {
+      return (directoryId == null || directoryId.equals(broker.directoryId()))
+          && !broker.internalEndpoint().equals(internalEndpoint);
     }
 
-    boolean isTakenOverBy(BrokerRegistration successor) {
-      return directoryId.equals(successor.directoryId())
-          || internalEndpoint.equals(successor.internalEndpoint());
+    DetachedProcess mergeWith(DetachedProcess later) {
+      return new DetachedProcess(
+          later.endOffset,
+          /* incarnationId= */ null,
+          Objects.equals(directoryId, later.directoryId) ? directoryId : null,
+          Objects.equals(internalEndpoint, later.internalEndpoint) ? internalEndpoint : null);
     }
   }
 }

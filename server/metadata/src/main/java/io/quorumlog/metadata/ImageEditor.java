@@ -97,9 +97,7 @@ final class ImageEditor {
     }
     switch (record) {
       case RegisterBroker(BrokerRegistration registration) -> {
-        if (recordsHandovers()) {
-          editHandovers().registerProcess(findBroker(registration.brokerId()), registration);
-        }
+        markRunning(registration.brokerId());
         editedBrokers.put(registration.brokerId(), registration);
         lastBrokerEpoch = Math.max(lastBrokerEpoch, registration.brokerEpoch());
         completedRequests = completedRequests.removeBroker(registration.brokerId());
@@ -150,6 +148,10 @@ final class ImageEditor {
           editHandovers().releaseNames(names);
       case MetadataRecord.ConfirmBrokersStopped(List<Integer> brokerIds) ->
           brokerIds.forEach(id -> editHandovers().markStopped(id, findBroker(id)));
+      case MetadataRecord.DetachProcess(int brokerId) ->
+          editHandovers().detachProcess(getBroker(brokerId));
+      case MetadataRecord.EndDetachedProcess(int brokerId) ->
+          editHandovers().endDetachedProcess(brokerId);
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
@@ -181,12 +183,9 @@ final class ImageEditor {
     }
   }
 
-  private void dropCommitBoundIfWritable(
-      TopicEdit edit, PartitionChange change) {
+  private void dropCommitBoundIfWritable(TopicEdit edit, PartitionChange change) {
     if (recoveryStates.hasCommitBounds() && edit.editor.reachesMinIsr(change)) {
-      recoveryStates =
-          recoveryStates.dropCommitBound(
-              edit.topicId(), change.partitionIndex());
+      recoveryStates = recoveryStates.dropCommitBound(edit.topicId(), change.partitionIndex());
     }
   }
 
@@ -285,6 +284,12 @@ final class ImageEditor {
     return features.level() >= FeatureLevels.RECORDS_HANDOVERS;
   }
 
+  private void markRunning(int brokerId) {
+    if (handovers != null || previous.getHandovers().stoppedBrokerIds().contains(brokerId)) {
+      editHandovers().markRunning(brokerId);
+    }
+  }
+
   private HandoverEditor editHandovers() {
     if (!recordsHandovers()) {
       throw createViolation("records a handover at feature level " + features.level());
@@ -311,8 +316,8 @@ final class ImageEditor {
 
   private void changeBroker(ChangeBroker change) {
     BrokerRegistration broker = getBroker(change.brokerId());
-    if (recordsHandovers() && change.state() != BrokerRegistration.State.FENCED) {
-      editHandovers().markRunning(broker.brokerId());
+    if (change.state() != BrokerRegistration.State.FENCED) {
+      markRunning(broker.brokerId());
     }
     editedBrokers.put(
         broker.brokerId(),

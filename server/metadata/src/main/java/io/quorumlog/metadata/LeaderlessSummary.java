@@ -14,9 +14,7 @@ import java.util.TreeMap;
  *     every replica that held all their records has lost data.
  */
 public record LeaderlessSummary(
-    int partitionCount,
-    SortedMap<Integer, Integer> blockedCountsByBrokerId,
-    int unblockedCount) {
+    int partitionCount, SortedMap<Integer, Integer> blockedCountsByBrokerId, int unblockedCount) {
   /** Summarizes {@code partitionIds}, which exist in {@code image} and have no leader. */
   public static LeaderlessSummary summarizePartitions(
       ClusterImage image, Iterable<PartitionId> partitionIds) {

@@ -24,6 +24,9 @@ public final class MetadataFootprint {
   private static final long ACL_HOST_BYTES = 40;
   private static final long CREDENTIAL_BYTES = 240;
   private static final long QUOTA_BYTES = 240;
+  private static final long RESERVATION_BYTES = 180;
+  private static final long CONDITION_BYTES = 80;
+  private static final long CONDITION_BROKER_BYTES = 28;
 
   /** A change of the topic defaults copies each topic's header while the previous image is live. */
   private static final long TOPIC_COPY_BYTES = 80;
@@ -35,7 +38,7 @@ public final class MetadataFootprint {
 
   private MetadataFootprint() {}
 
-  /** Costs O(brokers). */
+  /** Costs O(brokers + reserved names). */
   public static long estimateImage(ClusterImage image) {
     long sizeBytes =
         ((ColumnarImage) image).topics.getFootprintBytes()
@@ -47,6 +50,15 @@ public final class MetadataFootprint {
         image.getCompletedRequests().requestsByBrokerId().values()) {
       for (MetadataRecord.CompleteRequest request : requests) {
         sizeBytes += estimateArray(request.response().length);
+      }
+    }
+    for (var entry : image.getHandovers().reservationsByName().entrySet()) {
+      sizeBytes += RESERVATION_BYTES + estimateText(entry.getKey());
+      for (Handovers.Condition condition : entry.getValue().conditions()) {
+        sizeBytes +=
+            CONDITION_BYTES
+                + CONDITION_BROKER_BYTES
+                    * (condition.brokerIds().size() + condition.unverifiedIds().size());
       }
     }
     return sizeBytes;

@@ -132,6 +132,16 @@ public sealed interface MetadataRecord {
   @Since(6)
   record ConfirmBrokersStopped(List<Integer> brokerIds) implements MetadataRecord {}
 
+  /** Precedes a {@link RegisterBroker} that replaces a process which may still run. */
+  @WireTag(83)
+  @Since(6)
+  record DetachProcess(int brokerId) implements MetadataRecord {}
+
+  /** Precedes a {@link RegisterBroker} that succeeds the broker's only detached process. */
+  @WireTag(84)
+  @Since(6)
+  record EndDetachedProcess(int brokerId) implements MetadataRecord {}
+
   /** A partition's initial state. */
   record NewPartition(int[] replicas, int leaderId, int isrMask) {}
 

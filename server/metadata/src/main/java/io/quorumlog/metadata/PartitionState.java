@@ -58,7 +58,9 @@ public record PartitionState(
   }
 
   /** Returns the replicas for which an election without a proof waits. */
-  public int getCandidateMask() { return elrMask | unverifiedMask; }
+  public int getCandidateMask() {
+    return elrMask | unverifiedMask;
+  }
 
   /** Returns the candidates that left an ISR which stayed large enough to commit without them. */
   public int getFormerMemberMask() {

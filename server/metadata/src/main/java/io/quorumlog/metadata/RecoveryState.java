@@ -22,7 +22,9 @@ public record RecoveryState(
    */
   public record CommitBound(int leaderEpoch, long endOffset) {}
 
-  /** Drops a bound with the highest leader epoch, which proves nothing. Levels up to 5 can hold one. */
+  /**
+   * Drops a bound with the highest leader epoch, which proves nothing. Levels up to 5 can hold one.
+   */
   public RecoveryState {
     if (commitBound != null && commitBound.leaderEpoch() == Integer.MAX_VALUE) {
       commitBound = null;

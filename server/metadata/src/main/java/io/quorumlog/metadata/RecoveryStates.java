@@ -93,9 +93,7 @@ public final class RecoveryStates {
       return this;
     }
     RecoveryState state = getState(new PartitionId(topicId, partitionIndex));
-    return state.commitBound() == null 
-        ? this
-        : replaceState(state.withCommitBound(null));
+    return state.commitBound() == null ? this : replaceState(state.withCommitBound(null));
   }
 
   RecoveryStates removeTopic(TopicImage topic) {

@@ -15,6 +15,7 @@ import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.check.DurableMetadataLog;
 import io.quorumlog.simulation.check.History;
 import io.quorumlog.simulation.check.MetadataLogParser;
@@ -168,5 +169,18 @@ public final class ClusterNode {
               state.leaderEpoch(),
               state.leaderId()));
     }
+  }
+
+  /**
+   * Starts this broker's id on the new machine {@code host}, with a copy of the current disk. The
+   * copy has no client endpoint in {@link SimulatedCluster}.
+   */
+  public ClusterNode startCopy(Simulator simulator, String host) {
+    SimulatedMachine copyMachine = simulator.addMachine(host);
+    copyMachine.getDisk().restoreSnapshot(machine.getDisk().takeSnapshot());
+    var copy = new ClusterNode(nodeId, role, copyMachine, settings, history);
+    copy.setSetting("listeners", "PLAINTEXT://%s:9092,INTERNAL://%s:9093".formatted(host, host));
+    copy.start();
+    return copy;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulation.client.Acks;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +38,9 @@ class OperatorElectionTest {
     cluster.getSimulator().runFor(Duration.ofSeconds(10));
     assertThat(cluster.getLeaderId(partition)).isEqualTo(PartitionState.NO_LEADER);
 
+    new AdminRequests(cluster.createClient(Duration.ofSeconds(3)), 1)
+        .confirmReplacedProcesses(cluster.getImage());
+    cluster.getSimulator().runFor(Duration.ofSeconds(1));
     assertThat(electLeader(partition, ElectionType.UNCLEAN)).isEqualTo(Errors.NONE);
 
     cluster.waitUntilConverged();

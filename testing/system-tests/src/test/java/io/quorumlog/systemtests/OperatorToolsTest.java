@@ -98,6 +98,9 @@ class OperatorToolsTest {
       Clients.waitUntil(
           "the controller logs why there is no leader",
           () -> readControllerLog(cluster).contains("wait for no broker"));
+      Commands.runQuorumlog(
+              "confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 1, 2, 3)
+          .getSuccessfulOutput();
 
       Commands.runKafkaTool(
               "",

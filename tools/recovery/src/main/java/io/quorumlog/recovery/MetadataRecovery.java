@@ -1,5 +1,6 @@
 package io.quorumlog.recovery;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -216,10 +217,13 @@ public final class MetadataRecovery {
     Set<Integer> replacedIds = new HashSet<>();
     for (BrokerRegistration broker : image.getBrokers()) {
       UUID directoryId = directoryIdsByNodeId.getOrDefault(broker.brokerId(), broker.directoryId());
-      records.add(planFencing(broker, directoryId));
       if (!directoryId.equals(broker.directoryId())) {
         replacedIds.add(broker.brokerId());
+        if (featureLevel >= FeatureLevels.RECORDS_HANDOVERS) {
+          records.add(new MetadataRecord.DetachProcess(broker.brokerId()));
+        }
       }
+      records.add(planFencing(broker, directoryId));
     }
     List<RecoveryState> states = new ArrayList<>();
     List<String> divergedNames = new ArrayList<>();

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,6 +122,8 @@ final class ElectionAdministration {
           RecoveryRule.planElections(image, List.of(election));
       case Outcome.AwaitsBrokers(Election election, _) ->
           OperatorElections.planUncleanElections(image, List.of(election));
+      case Outcome.AwaitsStoppedOriginals(SortedSet<Integer> brokerIds) ->
+          throw createHandoverRefusal(brokerIds);
       case Outcome.AwaitsAnswers _, Outcome.NoCompleteReplica _ ->
           electBestIncompleteLog(image, answers, partitionId, state);
     };
@@ -147,9 +150,7 @@ final class ElectionAdministration {
     // Every registered replica has answered, so it has applied the leaderless epoch.
     SortedSet<Integer> blockingIds = HandoverRule.findBlockingBrokers(image, state);
     if (!blockingIds.isEmpty()) {
-      throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
-          "An earlier leader could still acknowledge writes. "
-              + HandoverRule.describeRemedy(blockingIds));
+      throw createHandoverRefusal(blockingIds);
     }
     int leaderId =
         RecoveryRule.selectBestReplica(
@@ -169,5 +170,11 @@ final class ElectionAdministration {
                 state.getReplicaBit(leaderId),
                 /* mayLackRecords= */ true,
                 /* joinPositionsByBrokerId= */ Map.of())));
+  }
+
+  private static ApiException createHandoverRefusal(SortedSet<Integer> brokerIds) {
+    return Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
+        "An earlier leader could still acknowledge writes. "
+            + HandoverRule.describeRemedy(brokerIds));
   }
 }

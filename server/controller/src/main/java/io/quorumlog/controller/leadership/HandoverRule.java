@@ -25,7 +25,8 @@ import java.util.stream.IntStream;
  * <p>A leader of any epoch that can still commit needs every member of the current ISR and ELR,
  * because only that leader can have added one. One member that has current metadata, or has
  * stopped, therefore blocks them all. If unregistrations and replaced disks have left no member,
- * any process of any replica may have been the last one.
+ * any process of any replica may have been the last one. An unverified member at a new address may
+ * be a copy, whose original is the member that such a leader needs.
  *
  * <p>The caller must know that the unfenced brokers in question have current metadata.
  */
@@ -50,14 +51,24 @@ public final class HandoverRule {
     return memberIds.length > 0
         ? List.of(
             new Condition(
-                Arrays.stream(memberIds).sorted().boxed().toList(),
+                sortIds(memberIds),
+                sortIds(state.selectReplicas(state.elrMask() & state.unverifiedMask())),
                 /* includesEarlierProcesses= */ false))
         : Arrays.stream(state.replicas())
-            .mapToObj(id -> new Condition(List.of(id), /* includesEarlierProcesses= */ true))
+            .mapToObj(
+                id ->
+                    new Condition(
+                        List.of(id),
+                        /* unverifiedIds= */ List.of(),
+                        /* includesEarlierProcesses= */ true))
             .toList();
   }
 
-  /** Returns the brokers that prevent the election of a replica outside the ISR and ELR. */
+  private static List<Integer> sortIds(int[] brokerIds) {
+    return Arrays.stream(brokerIds).sorted().boxed().toList();
+  }
+
+  /** Returns the brokers that prevent an election in the leaderless partition. */
   public static SortedSet<Integer> findBlockingBrokers(ClusterImage image, PartitionState state) {
     return isEnabled(image)
         ? findBlockingBrokers(image, listConditions(state), Long.MAX_VALUE)
@@ -115,8 +126,8 @@ public final class HandoverRule {
       ClusterImage image, List<Condition> conditions, long endOffset) {
     SortedSet<Integer> brokerIds = new TreeSet<>();
     for (Condition condition : conditions) {
-      long sinceOffset = condition.includesEarlierProcesses() ? 0 : endOffset;
-      if (condition.brokerIds().stream().allMatch(id -> mayRunStale(image, id, sinceOffset))) {
+      if (condition.brokerIds().stream()
+          .allMatch(id -> mayRunStale(image, id, condition, endOffset))) {
         brokerIds.addAll(condition.brokerIds());
       }
     }
@@ -130,13 +141,19 @@ public final class HandoverRule {
             brokerIds, brokerIds.stream().map(String::valueOf).collect(Collectors.joining(" ")));
   }
 
-  /** Ignores the processes that were detached before {@code sinceOffset}. */
-  private static boolean mayRunStale(ClusterImage image, int brokerId, long sinceOffset) {
+  private static boolean mayRunStale(
+      ClusterImage image, int brokerId, Condition condition, long endOffset) {
     Handovers handovers = image.getHandovers();
     BrokerRegistration broker = image.getBroker(brokerId);
+    if ((broker == null || broker.state() == BrokerRegistration.State.FENCED)
+        && !handovers.stoppedBrokerIds().contains(brokerId)) {
+      return true;
+    }
     DetachedProcess detached = handovers.detachedProcessesByBrokerId().get(brokerId);
-    return (detached != null && detached.endOffset() >= sinceOffset)
-        || ((broker == null || broker.state() == BrokerRegistration.State.FENCED)
-            && !handovers.stoppedBrokerIds().contains(brokerId));
+    return detached != null
+        && (condition.includesEarlierProcesses()
+            || detached.endOffset() >= endOffset
+            || (condition.unverifiedIds().contains(brokerId)
+                && (broker == null || detached.mayBeOriginalOf(broker))));
   }
 }

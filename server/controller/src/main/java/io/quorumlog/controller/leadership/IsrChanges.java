@@ -10,7 +10,6 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.PartitionState;
-import io.quorumlog.metadata.RecoveryState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

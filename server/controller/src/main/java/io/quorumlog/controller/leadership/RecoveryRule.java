@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,9 @@ public final class RecoveryRule {
      * No ELR member has answered with an undamaged log, or the best log lacks committed records.
      */
     record NoCompleteReplica() implements Outcome {}
+
+    /** The ELR members that have answered may be copies, whose originals could still commit. */
+    record AwaitsStoppedOriginals(SortedSet<Integer> brokerIds) implements Outcome {}
   }
 
   /**
@@ -91,6 +95,18 @@ public final class RecoveryRule {
    * but makes an election without a proof unclean.
    */
   public static Outcome evaluateAnswers(
+      ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
+    Outcome outcome = compareLogs(image, partitionId, state, answers);
+    if (outcome instanceof Outcome.Electable || outcome instanceof Outcome.AwaitsBrokers) {
+      SortedSet<Integer> blockingIds = HandoverRule.findBlockingBrokers(image, state);
+      if (!blockingIds.isEmpty()) {
+        return new Outcome.AwaitsStoppedOriginals(blockingIds);
+      }
+    }
+    return outcome;
+  }
+
+  private static Outcome compareLogs(
       ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
     RecoveryState recovery = image.getRecoveryStates().getState(partitionId);
     List<ReplicaPosition> positions = new ArrayList<>(state.replicas().length);
@@ -136,7 +152,6 @@ public final class RecoveryRule {
     }
     if (intactElrCount == 0
         || best == null
-        
         || best.endOffset() < findCommittedOffset(recovery, positions)) {
       return new Outcome.NoCompleteReplica();
     }
@@ -185,10 +200,13 @@ public final class RecoveryRule {
   }
 
   /**
-   * Returns whether the log is no candidate, and belongs to a history that an unclean election or a metadata recovery has ended. Its epoch then says nothing about its completeness.
+   * Returns whether the log is no candidate, and belongs to a history that an unclean election or a
+   * metadata recovery has ended. Its epoch then says nothing about its completeness.
    */
-  private static boolean isSuperseded(PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
-    return (state.getCandidateMask() & state.getReplicaBit(brokerId)) == 0 && position.getLatestEpoch() < recovery.uncleanLeaderEpoch();
+  private static boolean isSuperseded(
+      PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
+    return (state.getCandidateMask() & state.getReplicaBit(brokerId)) == 0
+        && position.getLatestEpoch() < recovery.uncleanLeaderEpoch();
   }
 
   /** Returns an offset that every complete log reaches. */
@@ -238,7 +256,7 @@ public final class RecoveryRule {
   static boolean hasProof(
       PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
     return (state.unverifiedMask() & state.getReplicaBit(brokerId)) == 0
-            || reachesBound(position, recovery.commitBound());
+        || reachesBound(position, recovery.commitBound());
   }
 
   private static boolean reachesBound(ReplicaPosition position, @Nullable CommitBound bound) {

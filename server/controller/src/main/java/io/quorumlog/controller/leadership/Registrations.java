@@ -82,6 +82,7 @@ public final class Registrations {
     }
     List<MetadataRecord> records =
         new ArrayList<>(EpochSkips.planRegistrationSkip(image, request.lastLeaderEpoch()));
+    records.addAll(ProcessSuccession.planSuccession(image, request, diskCheck));
     records.addAll(transitions.buildRecords());
     if (!request.supportedLevels().equals(image.getFeatures().getBrokerRange(request.brokerId()))) {
       records.add(

@@ -166,9 +166,7 @@ public final class IsrState {
                 && joiningMask == 0
                 && hasElectableElrMember());
     boolean shouldResign = needsElection || (leader.isDamaged() && hasFollowers());
-    boolean hasFormerMembers =
-        state.getFormerMemberMask() != 0
-            && !isBelowMinimum();
+    boolean hasFormerMembers = state.getFormerMemberMask() != 0 && !isBelowMinimum();
     if (proposalPending
         || (targetMask == state.isrMask()
             && !hasFormerMembers

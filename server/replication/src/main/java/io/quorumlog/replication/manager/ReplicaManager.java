@@ -1,10 +1,10 @@
 package io.quorumlog.replication.manager;
 
-import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
@@ -234,7 +234,7 @@ public final class ReplicaManager implements Replicas {
   public ReplicaPosition describeReplica(PartitionId partitionId) {
     if (lifecycle.hasOrphanedLog(partitionId)) {
       return new ReplicaPosition(
-          PartitionLog.NO_EPOCH, PartitionLog.NO_EPOCH, 0, 0, 0, false, false, false, false, 0);
+          PartitionLog.NO_EPOCH, PartitionLog.NO_EPOCH, 0, 0, 0, false, false, false, 0);
     }
     PartitionLog log = environment.store().openLog(partitionId);
     PartitionReplica replica = replicas.get(partitionId);

@@ -124,7 +124,7 @@ public final class LeaderState implements PartitionLeader {
             .getRecoveryStates()
             .getState(getPartitionId())
             .commitBound();
-    if (bound != null  && bound.endOffset() <= log.getEndOffset()) {
+    if (bound != null && bound.endOffset() <= log.getEndOffset()) {
       takeoverOffset = bound.endOffset();
       replica.advanceHighWatermark(takeoverOffset);
     }

@@ -250,6 +250,7 @@ final class RecoveryRun {
             OPERATOR_BROKER_ID, request, 0, UnregisterBrokerResponseData.class, _ -> {});
       }
     }
+    new AdminRequests(client, OPERATOR_BROKER_ID).confirmReplacedProcesses(cluster.getImage());
     LOG.info("Requesting unclean elections");
     simulator.countEvent("workload.operator_election");
     var request =

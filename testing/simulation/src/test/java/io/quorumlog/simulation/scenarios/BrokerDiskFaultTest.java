@@ -345,6 +345,7 @@ class BrokerDiskFaultTest {
     int bestCount =
         REPLICA_IDS.stream().mapToInt(id -> scenario.readLog(id).size()).max().orElseThrow();
 
+    new RecoveryScenario(scenario).confirmReplacedProcesses();
     assertThat(scenario.electUncleanLeaders()).containsOnly(Errors.NONE);
 
     scenario.waitUntilConverged();

@@ -129,6 +129,7 @@ class DiskFailureTest {
     }
     scenario.startStoppedNodes();
     scenario.assertStaysLeaderless();
+    new RecoveryScenario(scenario).confirmReplacedProcesses();
     assertThat(scenario.electUncleanLeaders()).containsOnly(Errors.NONE);
 
     scenario.assertReplicasHold(values);

@@ -445,6 +445,7 @@ class ElectionEvidenceTest {
     scenario.startBrokers(1, 2);
     scenario.assertStaysLeaderless();
 
+    new RecoveryScenario(scenario).confirmReplacedProcesses();
     scenario.electUncleanLeaders();
 
     scenario.waitForIsr(1, 2, 3);

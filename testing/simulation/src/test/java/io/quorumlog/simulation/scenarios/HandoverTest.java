@@ -2,14 +2,25 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataFootprint;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicDeletions;
 import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.MetadataRecoveryProcedure;
+import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.AdminRequests;
+import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A name or a partition is needed elsewhere while its replicas reach no other node. */
 class HandoverTest {
@@ -108,6 +119,145 @@ class HandoverTest {
   void refusesConfirmationOfActiveOrUnknownBroker() {
     assertThat(confirmStopped(1)).isEqualTo(Errors.INVALID_REQUEST);
     assertThat(confirmStopped(77)).isEqualTo(Errors.BROKER_ID_NOT_REGISTERED);
+  }
+
+  @Test
+  void electsCopyOfSoleReplicaOnlyAfterConfirmation() {
+    TopicPartition partition = scenario.cluster.createPartition("sole", List.of(1));
+    startCopyOfIsolatedBroker1();
+
+    assertThat(scenario.cluster.produceRecord(1, partition, "original", Acks.ALL).isSuccess())
+        .isTrue();
+    assertThat(scenario.cluster.getLeaderId(partition)).isEqualTo(PartitionState.NO_LEADER);
+    assertThat(scenario.electUncleanLeaders())
+        .containsExactly(Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE);
+    scenario.waitForIsr(1, 2, 3);
+
+    stopAndConfirm(1);
+
+    scenario.cluster.waitUntil(
+        "the copy leads", () -> scenario.cluster.getLeaderId(partition) == 1);
+  }
+
+  @Test
+  void reservesNameWhileOriginalOfCopyMayRun() {
+    scenario.cluster.createPartition("before", List.of(1));
+    startCopyOfIsolatedBroker1();
+    deleteTopic("before");
+
+    assertThat(createTopic("before")).isEqualTo(Errors.POLICY_VIOLATION);
+    stopAndConfirm(1);
+    assertThat(createTopic("before")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void electsCopyThatIsOneOfTwoMembersOnlyAfterConfirmation() {
+    isolateIsr();
+    scenario.cluster.getBroker(1).startCopy(scenario.simulator, "copy");
+    scenario.runForMillis(5000);
+    assertThat(scenario.cluster.isFenced(1)).isFalse();
+
+    assertThat(scenario.electUncleanLeaders())
+        .containsExactly(Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE);
+    stopAndConfirm(1);
+    assertThat(scenario.electUncleanLeaders()).containsExactly(Errors.NONE);
+  }
+
+  @Test
+  void electsCopyOfCleanlyStoppedBrokerAtOnce() {
+    TopicPartition partition = scenario.cluster.createPartition("sole", List.of(1));
+    scenario.cluster.getBroker(1).shutDown();
+    scenario.cluster.waitUntil(
+        "broker 1 has stopped",
+        () -> !scenario.getMachine(1).isRunning() && scenario.cluster.isFenced(1));
+
+    scenario.cluster.getBroker(1).startCopy(scenario.simulator, "copy");
+
+    scenario.cluster.waitUntil(
+        "the copy leads", () -> scenario.cluster.getLeaderId(partition) == 1);
+  }
+
+  /** The controllers cannot tell this from a host name that has moved to another machine. */
+  @Test
+  void reservesNameAfterEmptyDiskHasTakenTheAddress() {
+    scenario.cluster.createPartition("sole", List.of(1));
+    scenario.crashAndFence(1);
+    deleteTopic("sole");
+    scenario.getDisk(1).wipe();
+    scenario.startBrokers(1);
+    scenario.waitUntilConverged();
+
+    assertThat(createTopic("sole")).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(confirmStopped(1)).isEqualTo(Errors.NONE);
+    assertThat(createTopic("sole")).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesNameAfterPowerLossAndRestartAtTheSameAddress(boolean isUnregistered) {
+    scenario.cluster.createPartition("sole", List.of(1));
+    recovery.losePower(1);
+    scenario.crashAndFence(1);
+    deleteTopic("sole");
+    if (isUnregistered) {
+      recovery.unregisterBroker(1);
+    }
+    scenario.startBrokers(1);
+    scenario.waitUntilConverged();
+
+    assertThat(createTopic("sole")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void chargesReservationsToTheMetadataFootprint() {
+    isolateIsr();
+    deleteTopic("orders");
+    ClusterImage reserving = scenario.cluster.getImage();
+    ClusterImage released =
+        reserving
+            .applyRecords(
+                reserving.getEndOffset() + 1,
+                List.of(new MetadataRecord.ReleaseTopicNames(List.of("orders"))))
+            .image();
+
+    assertThat(MetadataFootprint.estimateImage(reserving))
+        .isGreaterThan(MetadataFootprint.estimateImage(released) + 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsReservationThroughMetadataRecovery(boolean isDiskReplaced) throws IOException {
+    scenario.cluster.createPartition("sole", List.of(1));
+    scenario.crashAndFence(1);
+    deleteTopic("sole");
+    scenario.runForMillis(1000);
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().crash());
+    if (isDiskReplaced) {
+      scenario.getDisk(1).wipe();
+      scenario.startBrokers(1);
+      scenario.runForMillis(1000);
+      scenario.getMachine(1).crash();
+    }
+    List<ClusterNode> sources =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> isDiskReplaced || node.getId() != 1)
+            .toList();
+    scenario.cluster.resetImage();
+    MetadataRecoveryProcedure.recoverMetadata(scenario.cluster, sources, Set.of(1), _ -> {});
+    sources.forEach(scenario::startNode);
+    scenario.runForMillis(10_000);
+
+    assertThat(createTopic("sole")).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(confirmStopped(1)).isEqualTo(Errors.NONE);
+    assertThat(createTopic("sole")).isEqualTo(Errors.NONE);
+  }
+
+  private void startCopyOfIsolatedBroker1() {
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
+    scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
+    scenario.cluster.getBroker(1).startCopy(scenario.simulator, "copy");
+    scenario.cluster.waitUntil("the copy is active", () -> !scenario.cluster.isFenced(1));
+    scenario.runForMillis(5000);
   }
 
   /** Leaves brokers 1 and 2 fenced and running as the whole ISR, and broker 3 active. */

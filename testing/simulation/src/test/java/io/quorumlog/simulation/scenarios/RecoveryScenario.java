@@ -93,6 +93,12 @@ record RecoveryScenario(Scenario scenario) {
     unregisterBroker(brokerId);
   }
 
+  /** Precedes an unclean election after disks were replaced, as docs/emergencies.md says. */
+  void confirmReplacedProcesses() {
+    new AdminRequests(scenario.client, 4).confirmReplacedProcesses(scenario.cluster.getImage());
+    scenario.runForMillis(200);
+  }
+
   /** A null {@code value} deletes the override. */
   void configureTopic(String key, @Nullable String value) {
     configureTopic(scenario.partition.topic(), key, value);

@@ -124,6 +124,7 @@ class ReturningReplicaTest {
     scenario.startBrokers(1, 2);
     scenario.runForMillis(10_000);
 
+    recovery.confirmReplacedProcesses();
     scenario.electUncleanLeaders();
     scenario.waitForIsr(1, 2, 3);
     scenario.runForMillis(1000);

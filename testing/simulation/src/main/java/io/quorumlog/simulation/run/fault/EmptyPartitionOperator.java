@@ -3,6 +3,7 @@ package io.quorumlog.simulation.run.fault;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +52,7 @@ final class EmptyPartitionOperator {
 
   private void electLeader(TopicPartition partition) {
     cluster.getSimulator().countEvent("workload.empty_partition_election");
+    new AdminRequests(client, 1).confirmReplacedProcesses(cluster.getImage());
     var request =
         new ElectLeadersRequestData()
             .setElectionType(ElectionType.UNCLEAN.value)

@@ -1,0 +1,62 @@
+package io.quorumlog.controller.leadership;
+
+import io.quorumlog.controllerclient.EndedIncarnation;
+import io.quorumlog.controllerclient.message.ControllerRequest.Register;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.Handovers.DetachedProcess;
+import io.quorumlog.metadata.MetadataRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which earlier processes of a registering broker may still run, for {@link HandoverRule}.
+ *
+ * <p>A final WAL position proves that a process has ended: it wrote that position at its shutdown,
+ * or its successor read it from the same kernel's memory while holding the directory's lock. A
+ * power loss leaves no proof. A process that has its predecessor's current directory and its
+ * address is therefore taken for a restart.
+ */
+final class ProcessSuccession {
+  private ProcessSuccession() {}
+
+  /** Returns the records that precede the registration of {@code request}. */
+  static List<MetadataRecord> planSuccession(
+      ClusterImage image, Register request, DiskCheck diskCheck) {
+    List<MetadataRecord> records = new ArrayList<>();
+    if (!HandoverRule.isEnabled(image)) {
+      return records;
+    }
+    DetachedProcess detached =
+        image.getHandovers().detachedProcessesByBrokerId().get(request.brokerId());
+    if (detached != null
+        && hasEnded(
+            request,
+            detached.incarnationId(),
+            request.internalEndpoint().equals(detached.internalEndpoint()))) {
+      records.add(new MetadataRecord.EndDetachedProcess(request.brokerId()));
+    }
+    BrokerRegistration previous = image.getBroker(request.brokerId());
+    if (previous != null
+        && !hasEnded(
+            request,
+            previous.incarnationId(),
+            request.internalEndpoint().equals(previous.internalEndpoint())
+                && !(diskCheck instanceof DiskCheck.RolledBack))) {
+      records.add(new MetadataRecord.DetachProcess(request.brokerId()));
+    }
+    return records;
+  }
+
+  private static boolean hasEnded(
+      Register request, @Nullable UUID incarnationId, boolean mayBeRestart) {
+    return request.predecessors().stream()
+        .filter(predecessor -> predecessor.incarnationId().equals(incarnationId))
+        .anyMatch(
+            predecessor ->
+                mayBeRestart
+                    || predecessor.finalWalPosition() != EndedIncarnation.UNKNOWN_POSITION);
+  }
+}
