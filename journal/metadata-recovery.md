@@ -17,7 +17,7 @@ noticed, and can give a later epoch to a shorter log. A log that continues the m
 
 **Brokers need no installation.** The image's Raft epoch history contains the position of every inventory, so those brokers fetch it as a snapshot.
 
-**What went.** The outdated commit bound, `ConsistentObservers`, discarded incarnations and the rule for lost moves. Beside the command they were harmful: three cases without broker metadata failed until they
+**What went.** The outdated commit bound, `ConsistentObservers`, discarded incarnations, the `metadata-loss` file and the rule for lost moves. Beside the command they were harmful: three cases without broker metadata failed until they
 were deleted, one with a lost record. A broker that loses only its own `metadata/` no longer delays elections (`BrokerWithoutMetadataTest`).
 
 **What stays.** `EpochSkips` keeps the epochs of restored controllers apart from the lost ones until the loss is noticed. The comparison of logs relies on that.

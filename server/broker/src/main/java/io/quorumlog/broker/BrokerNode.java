@@ -34,10 +34,8 @@ import io.quorumlog.protocol.load.LoadReport;
 import io.quorumlog.raft.Observer;
 import io.quorumlog.raft.RaftObserver;
 import io.quorumlog.raft.RaftSettings;
-import io.quorumlog.raft.log.StoredMetadataLog;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.replication.ReplicationSettings;
-import io.quorumlog.replication.manager.MetadataLossMarker;
 import io.quorumlog.replication.manager.ReplicaManager;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Node;
@@ -120,9 +118,6 @@ public final class BrokerNode implements Node {
             runtime.getDisk(), NodeIdentity.Role.BROKER, brokerId, loop.getRandom());
 
     LogStore store = WalLogStore.open(runtime, loop, settings);
-    if (!StoredMetadataLog.isPresent(runtime.getDisk())) {
-      MetadataLossMarker.markLogs(runtime.getDisk(), store);
-    }
     history = new IncarnationHistory(runtime, loop, identity, store.getRecoveredPosition());
     // This sync listener must be the first, because the later ones send acknowledgements.
     store.addSyncListener(() -> history.recordSync(store.getSyncedPosition()));

@@ -4,7 +4,6 @@ import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,14 +69,5 @@ public record StoredMetadataLog(
         entries,
         Math.clamp(commitOffset, entries.getStartOffset(), entries.getEndOffset()),
         RecoveredLog.describeDamage(state, contents, snapshot, marker));
-  }
-
-  /** Returns whether the data directory {@code root} has any file of a metadata log. Blocks. */
-  public static boolean isPresent(Disk root) {
-    try {
-      return !root.openDirectory(RecoveredLog.DIRECTORY_NAME).listFiles().isEmpty();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -30,7 +30,6 @@ final class ReplicaLifecycle {
   private final PartitionServices services;
   private final Peers peers;
   private final Map<PartitionId, PartitionReplica> replicas;
-  private final @Nullable MetadataLossMarker lossMarker;
   private final UnassignedLogs unassignedLogs;
   private long brokerEpoch = ControllerSession.UNREGISTERED;
 
@@ -53,7 +52,6 @@ final class ReplicaLifecycle {
     this.peers = services.peers();
     this.replicas = replicas;
     this.unassignedLogs = new UnassignedLogs(services, saveDelayNanos, this::handleSavedLog);
-    this.lossMarker = MetadataLossMarker.readFrom(environment.runtime().getDisk());
   }
 
   void applyDelta(MetadataDelta delta) {

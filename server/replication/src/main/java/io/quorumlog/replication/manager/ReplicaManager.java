@@ -196,7 +196,11 @@ public final class ReplicaManager implements Replicas {
 
   @Override
   public int findLastLeaderEpoch() {
-    return MetadataLossMarker.findLastLeaderEpoch(environment.store());
+    return environment.store().listPartitions().stream()
+        .map(environment.store()::openLog)
+        .mapToInt(log -> Math.max(log.getLastEpoch(), log.getCaughtUpEpoch()))
+        .max()
+        .orElse(-1);
   }
 
   @Override
