@@ -1,13 +1,14 @@
 package io.quorumlog.controller;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.ProcessDescription;
 import io.quorumlog.controllerclient.message.HealthReport;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 
 /** Answers a broker's request for a {@link HealthReport}. */
-record ControllerHealthService(Voter voter) {
+record ControllerHealthService(Voter voter, ProcessDescription process) {
   ConnectionHandler acceptConnection(Connection connection) {
     return new ConnectionHandler() {
       @Override
@@ -25,6 +26,6 @@ record ControllerHealthService(Voter voter) {
   }
 
   private void sendReport(Connection connection) {
-    connection.sendMessage(HealthReport.CODEC, HealthReport.createForController());
+    connection.sendMessage(HealthReport.CODEC, HealthReport.createForController(process));
   }
 }

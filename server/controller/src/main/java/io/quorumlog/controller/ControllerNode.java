@@ -2,6 +2,7 @@ package io.quorumlog.controller;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.NodeEvent;
+import io.quorumlog.common.ProcessDescription;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
@@ -131,7 +132,11 @@ public final class ControllerNode implements Node {
 
     loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);
     loop.getNetwork()
-        .serve(Service.NODE_HEALTH, new ControllerHealthService(voter)::acceptConnection);
+        .serve(
+            Service.NODE_HEALTH,
+            new ControllerHealthService(
+                    voter, ProcessDescription.describeProcess(settings, loop.getWallClockMillis()))
+                ::acceptConnection);
     loop.execute(() -> RequestPathLinker.linkRequestPath(adminOperations));
   }
 

@@ -2,7 +2,10 @@ package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.Release;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.operations.ClusterState;
 import io.quorumlog.operations.MoveExecutor;
@@ -96,11 +99,76 @@ class OperationCommandsTest {
         .assertFailsWith("not safe to stop [2]", "brokers [3] are not in sync");
     assertThat(listPids()).isEqualTo(pids);
 
+    assertThat(runCommand("safe-to-stop", "--wait", 1, 2).exitStatus()).isOne();
+    cluster.getProcesses().spawnNodes(List.of(cluster.getNode(3)));
+    runCommand("safe-to-stop", "--wait", 120, 2).getSuccessfulOutput();
+
     cluster.startStoppedNodes();
     pids = listPids();
     assertThat(runCommand("rolling-restart", "--parallelism", 2).getSuccessfulOutput())
         .contains("Restarting [1, 4]");
     assertThat(listPids()).doesNotContainAnyElementsOf(pids);
+  }
+
+  @Test
+  void stopsUpgradeAtEachFailureAndResumesIt() throws Exception {
+    runCommand(
+            "rolling-restart",
+            "--restart-command",
+            formatRestartCommand("$NODE_ID", "0.5.0"),
+            9001,
+            2,
+            3,
+            4)
+        .getSuccessfulOutput();
+    assertThat(runCommand("upgrade", "--dry-run").getSuccessfulOutput())
+        .contains("nodes [2, 3, 4, 9001]", "4 nodes can be restarted");
+
+    admin.createTopics(List.of(new NewTopic("single", Map.of(0, List.of(3))))).all().get();
+    List<Long> pids = listPids();
+    runCommand("upgrade").assertFailsWith("nodes [3] cannot stop without an outage");
+    admin.deleteTopics(List.of("single")).all().get();
+    runCommand(
+            "upgrade",
+            "--restart-command",
+            "test $NODE_ROLE@$NODE_HOST = controller@" + cluster.getNode(9001).getEndpoint().host(),
+            "--node-timeout",
+            1)
+        .assertFailsWith("nodes [9001] are not active with release " + Release.NUMBER);
+    assertThat(listPids()).isEqualTo(pids);
+
+    runCommand("upgrade", "--restart-command", formatRestartCommand("$NODE_ID", "99.0.0"))
+        .assertFailsWith("node 9001 has started with release 99.0.0");
+    runCommand("upgrade").assertFailsWith("nodes [9001] run a later release");
+
+    runCommand(
+            "upgrade",
+            "--restart-command",
+            formatRestartCommand("$NODE_ID", Release.NUMBER)
+                + " && "
+                + formatRestartCommand("1", Release.NUMBER),
+            "--rollback")
+        .assertFailsWith("node 1 has restarted again");
+    cluster.startStoppedNodes();
+
+    runCommand(
+            "upgrade",
+            "--restart-command",
+            formatClusterCommand("stop-node $NODE_ID"),
+            "--node-timeout",
+            1)
+        .assertFailsWith("nodes [4] are not active with release");
+    runCommand("upgrade", "--node-timeout", 1)
+        .assertFailsWith("nodes [4] are not active: start or remove them");
+
+    assertThat(runCommand("upgrade", "--rollback").getSuccessfulOutput().lines())
+        .contains("7 of 7 nodes run release %s.".formatted(Release.NUMBER))
+        .filteredOn(line -> line.startsWith("Restarting"))
+        .containsExactly("Restarting [4]", "Restarting [2]", "Restarting [3]");
+    runCommand("raise-feature-level", FeatureLevels.LATEST + 1)
+        .assertFailsWith("blocked by 7 of the nodes");
+    assertThat(runCommand("raise-feature-level").getSuccessfulOutput())
+        .contains("is at feature level " + FeatureLevels.LATEST);
   }
 
   @Test
@@ -203,7 +271,8 @@ class OperationCommandsTest {
         .containsExactly(4, 2, 3);
 
     cluster.startStoppedNodes();
-    runReassignmentTool("--reassignment-json-file", file, "--execute", "--throttle", 1_000_000);
+    String output =
+        runReassignmentTool("--reassignment-json-file", file, "--execute", "--throttle", 1_000_000);
     waitForState(
         "broker 1 leads four replicas",
         state ->
@@ -211,6 +280,17 @@ class OperationCommandsTest {
                 && state.partitions().getLast().isrIds().size() == 4);
     assertThat(runReassignmentTool("--reassignment-json-file", file, "--verify"))
         .contains("is completed", "Clearing broker-level throttles");
+
+    String rollbackPlan =
+        output.lines().filter(line -> line.startsWith("{")).findFirst().orElseThrow();
+    assertThat(rollbackPlan).contains(cluster.getDirectory().path().getFileName().toString());
+    Files.writeString(file, rollbackPlan);
+    runReassignmentTool("--reassignment-json-file", file, "--execute");
+    waitForState(
+        "the move is reverted",
+        state -> state.partitions().getLast().replicaIds().equals(List.of(4, 2, 3)));
+    assertThat(runReassignmentTool("--reassignment-json-file", file, "--verify"))
+        .contains("is completed");
   }
 
   private Commands.Result runCommand(String name, Object... arguments) throws Exception {
@@ -219,6 +299,19 @@ class OperationCommandsTest {
                 name.split(" "), new Object[] {"--dir", cluster.getDirectory().path()}, arguments)
             .flatMap(Arrays::stream)
             .toArray());
+  }
+
+  private String formatRestartCommand(String nodeId, String release) {
+    return "%s && QUORUMLOG_JAVA_OPTS=-Dquorumlog.simulated.release=%s %s"
+        .formatted(
+            formatClusterCommand("stop-node " + nodeId),
+            release,
+            formatClusterCommand("start-node " + nodeId));
+  }
+
+  private String formatClusterCommand(String arguments) {
+    return "%s cluster %s --dir %s"
+        .formatted(ClusterProcesses.getLauncherPath(), arguments, cluster.getDirectory().path());
   }
 
   private String runReassignmentTool(Object... arguments) throws Exception {

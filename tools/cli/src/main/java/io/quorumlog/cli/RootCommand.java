@@ -7,10 +7,12 @@ import io.quorumlog.node.NodeCommand;
 import io.quorumlog.operations.BalancerCommand;
 import io.quorumlog.operations.ConfirmStoppedCommand;
 import io.quorumlog.operations.DecommissionCommand;
+import io.quorumlog.operations.RaiseFeatureLevelCommand;
 import io.quorumlog.operations.RebalanceCommand;
 import io.quorumlog.operations.RecoverCommand;
 import io.quorumlog.operations.RollingRestartCommand;
 import io.quorumlog.operations.SafeToStopCommand;
+import io.quorumlog.operations.UpgradeCommand;
 import io.quorumlog.recovery.RecoverMetadataCommand;
 import io.quorumlog.verify.VerifyCommand;
 import io.quorumlog.verify.soak.SoakCommand;
@@ -32,6 +34,8 @@ import picocli.CommandLine.Command;
       DecommissionCommand.class,
       SafeToStopCommand.class,
       RollingRestartCommand.class,
+      UpgradeCommand.class,
+      RaiseFeatureLevelCommand.class,
       RecoverCommand.class,
       RecoverMetadataCommand.class,
       ConfirmStoppedCommand.class,

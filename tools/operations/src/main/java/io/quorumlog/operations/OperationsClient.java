@@ -3,6 +3,7 @@ package io.quorumlog.operations;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.protocol.admin.BrokerStatus;
 import io.quorumlog.protocol.admin.OperationsQuery;
+import io.quorumlog.protocol.admin.ProcessInventory;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -28,6 +29,11 @@ final class OperationsClient {
       throws InterruptedException {
     return BrokerStatus.parseEntries(
         sendQuery(admin, "describe the brokers", OperationsQuery.Kind.BROKER_STATUS, brokerIds));
+  }
+
+  static ProcessInventory readInventory(Admin admin) throws InterruptedException {
+    return ProcessInventory.parseEntries(
+        sendQuery(admin, "describe the nodes", OperationsQuery.Kind.PROCESS_INVENTORY, Set.of()));
   }
 
   /** Returns the result's values by name. Retries during a controller failover. */

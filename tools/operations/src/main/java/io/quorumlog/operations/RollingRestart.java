@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -30,6 +31,9 @@ public record RollingRestart(
   public interface Restarter {
     /** Returns once the old processes have exited and new ones have been started. */
     void restartNodes(Set<Integer> nodeIds) throws IOException, InterruptedException;
+
+    /** Runs before each stop check and during each wait. It may block, or fail the restart. */
+    default void checkRestartedNodes() throws InterruptedException {}
   }
 
   /**
@@ -40,12 +44,21 @@ public record RollingRestart(
     Admin admin = check.admin();
     // This also refuses unknown ids before anything is stopped.
     check.findUnsafeReasons(selectedIds);
-    Predicate<Integer> isSelected = nodeId -> selectedIds.isEmpty() || selectedIds.contains(nodeId);
     Set<Integer> brokerIds =
         selectIds(
             OperationsClient.readBrokers(admin, selectedIds).values(),
             broker -> broker.isActive() || !selectedIds.isEmpty());
-    QuorumInfo quorum = StopCheck.readQuorum(admin);
+    restartControllers(nodeId -> selectedIds.isEmpty() || selectedIds.contains(nodeId));
+    restartBrokers(brokerIds, selectedIds, progress::reportStep);
+    if (selectedIds.isEmpty()) {
+      restartRemainingBrokers(brokerIds);
+    } else {
+      waitForPreferredLeaders();
+    }
+  }
+
+  void restartControllers(Predicate<Integer> isSelected) throws IOException, InterruptedException {
+    QuorumInfo quorum = StopCheck.readQuorum(check.admin());
     for (int voterId :
         quorum.voters().stream()
             .map(QuorumInfo.ReplicaState::replicaId)
@@ -54,12 +67,6 @@ public record RollingRestart(
             .toList()) {
       restartOnceSafe(Set.of(voterId));
       waitForVoter(voterId);
-    }
-    restartBrokers(brokerIds, selectedIds);
-    if (selectedIds.isEmpty()) {
-      restartRemainingBrokers(brokerIds);
-    } else {
-      waitForPreferredLeaders();
     }
   }
 
@@ -79,7 +86,7 @@ public record RollingRestart(
             "brokers %s are fenced, and have not been restarted: pass their ids to restart them, or decommission them. All other nodes are done"
                 .formatted(remaining.keySet()));
       }
-      restartBrokers(activeIds, Set.of());
+      restartBrokers(activeIds, Set.of(), progress::reportStep);
       restartedIds.addAll(activeIds);
     }
   }
@@ -88,7 +95,8 @@ public record RollingRestart(
    * Restarts those of {@code brokerIds} that stay registered, rack by rack. A fenced broker may be
    * frozen or stopped on purpose, so it is awaited unless it is in {@code selectedIds}.
    */
-  private void restartBrokers(Set<Integer> brokerIds, Set<Integer> selectedIds)
+  void restartBrokers(
+      Set<Integer> brokerIds, Set<Integer> selectedIds, Consumer<String> countOutput)
       throws IOException, InterruptedException {
     Set<Integer> pendingIds = new TreeSet<>(brokerIds);
     while (!pendingIds.isEmpty()) {
@@ -101,22 +109,23 @@ public record RollingRestart(
         pendingIds.removeAll(batchIds);
         restartOnceSafe(batchIds);
         waitForBrokers(batchIds);
-        progress.reportStep(
+        countOutput.accept(
             "%d of %d brokers are done."
                 .formatted(brokerIds.size() - pendingIds.size(), brokerIds.size()));
       } else if (!pendingIds.isEmpty()) {
-        progress.waitForNextPoll(
+        waitForNextPoll(
             "brokers %s were fenced before their restart: start or decommission them"
                 .formatted(pendingIds));
       }
     }
   }
 
-  private void restartOnceSafe(Set<Integer> nodeIds) throws IOException, InterruptedException {
+  void restartOnceSafe(Set<Integer> nodeIds) throws IOException, InterruptedException {
+    restarter.checkRestartedNodes();
     for (List<String> reasons = check.findUnsafeReasons(nodeIds);
         !reasons.isEmpty();
         reasons = check.findUnsafeReasons(nodeIds)) {
-      progress.waitForNextPoll(
+      waitForNextPoll(
           "it is not safe to stop %s: %s".formatted(nodeIds, String.join("; ", reasons)));
     }
     progress.reportStep("Restarting " + nodeIds);
@@ -131,7 +140,7 @@ public record RollingRestart(
           .contains(voterId)) {
         return;
       }
-      progress.waitForNextPoll("controller %d has not caught up".formatted(voterId));
+      waitForNextPoll("controller %d has not caught up".formatted(voterId));
     }
   }
 
@@ -149,23 +158,23 @@ public record RollingRestart(
     return brokers.values();
   }
 
-  private void waitForBrokers(Set<Integer> restartedIds) throws InterruptedException {
+  void waitForBrokers(Set<Integer> restartedIds) throws InterruptedException {
     Set<Integer> brokerIds = new TreeSet<>(restartedIds);
-    while (true) {
+    while (!brokerIds.isEmpty()) {
       Collection<BrokerStatus> brokers = readRegisteredBrokers(brokerIds);
       Set<Integer> startingIds = selectIds(brokers, broker -> !broker.isActive());
       List<BrokerStatus> laggingBrokers =
           brokers.stream().filter(broker -> broker.laggingPartitionCount() > 0).toList();
       Set<Integer> laggingIds = selectIds(laggingBrokers, _ -> true);
       if (!startingIds.isEmpty()) {
-        progress.waitForNextPoll("brokers %s are starting".formatted(startingIds));
+        waitForNextPoll("brokers %s are starting".formatted(startingIds));
       } else if (laggingBrokers.isEmpty()) {
         return;
       } else if (laggingBrokers.stream().allMatch(BrokerStatus::refusesReplicatedBatches)) {
         progress.reportStep("Brokers %s lack disk space to catch up.".formatted(laggingIds));
         return;
       } else {
-        progress.waitForNextPoll(
+        waitForNextPoll(
             "brokers %s lag in %d partitions"
                 .formatted(
                     laggingIds,
@@ -174,7 +183,7 @@ public record RollingRestart(
     }
   }
 
-  private void waitForPreferredLeaders() throws InterruptedException {
+  void waitForPreferredLeaders() throws InterruptedException {
     Set<Integer> awaitedIds = Set.of();
     while (true) {
       List<BrokerStatus> brokers =
@@ -192,9 +201,14 @@ public record RollingRestart(
                 .formatted(awaitedIds, partitionCount));
         return;
       }
-      progress.waitForNextPoll(
+      waitForNextPoll(
           "%d partitions have yet to return to their preferred leaders".formatted(partitionCount));
     }
+  }
+
+  private void waitForNextPoll(String status) throws InterruptedException {
+    progress.waitForNextPoll(status);
+    restarter.checkRestartedNodes();
   }
 
   private static Set<Integer> selectIds(

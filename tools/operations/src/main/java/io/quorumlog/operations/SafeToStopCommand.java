@@ -2,10 +2,12 @@ package io.quorumlog.operations;
 
 import io.quorumlog.launcher.JsonFiles;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +23,8 @@ public final class SafeToStopCommand implements Callable<Integer> {
   static final String IGNORE_UNREPLICATED_HELP =
       "Accepts the outage of what needs every replica: such partitions, and a quorum of one or two controllers.";
 
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Option(names = "--ignore-unreplicated", description = IGNORE_UNREPLICATED_HELP)
@@ -28,6 +32,12 @@ public final class SafeToStopCommand implements Callable<Integer> {
 
   @Option(names = "--json", description = "Prints JSON.")
   private boolean printsJson;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "Repeats the check for this long, until the stop is safe (default: one check).")
+  private int waitSeconds;
 
   @Parameters(
       paramLabel = "NODE_ID",
@@ -41,7 +51,13 @@ public final class SafeToStopCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     List<String> reasons;
     try (Admin admin = connection.createAdmin()) {
-      reasons = new StopCheck(admin, ignoresUnreplicated).findUnsafeReasons(new TreeSet<>(nodeIds));
+      var check = new StopCheck(admin, ignoresUnreplicated);
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(waitSeconds);
+      reasons = check.findUnsafeReasons(new TreeSet<>(nodeIds));
+      while (!reasons.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+        Thread.sleep(RETRY_DELAY);
+        reasons = check.findUnsafeReasons(new TreeSet<>(nodeIds));
+      }
     }
     if (printsJson) {
       System.out.println(

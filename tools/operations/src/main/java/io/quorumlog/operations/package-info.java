@@ -1,6 +1,6 @@
 /**
- * The commands that operate a running cluster: rebalance, decommission, the stop check and the
- * rolling restart. They keep no state and use only Kafka's admin API.
+ * The commands that operate a running cluster: rebalance, decommission, the stop check, the rolling
+ * restart and the upgrade. They keep no state and use only Kafka's admin API.
  *
  * <p>Thread: the command's main thread.
  *

@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.AddRaftVoterRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -119,6 +120,12 @@ public final class AdminApis {
         ApiBinding.of(AddRaftVoterRequestData.class, 0, 0, voters::handleAddition),
         ApiBinding.of(RemoveRaftVoterRequestData.class, 0, 0, voters::handleRemoval),
         ApiBinding.of(UpdateFeaturesRequestData.class, 0, 2, features::handleUpdate),
+        ApiBinding.of(
+            AlterReplicaLogDirsRequestData.class,
+            1,
+            2,
+            new AlterReplicaLogDirsHandler(brokerId, runtime.getDisk().getPath(), view, worker)
+                ::handleRequest),
         ApiBinding.of(DescribeLogDirsRequestData.class, 1, 4, logDirectories::handleRequest),
         ApiBinding.of(
             AlterPartitionReassignmentsRequestData.class, 0, 1, reassignments::handleAlteration),

@@ -6,6 +6,7 @@ import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.admin.BrokerStatus;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -25,8 +26,13 @@ final class BrokerStatuses {
     Set<Integer> peerIds = new TreeSet<>();
     int laggingPartitionCount = 0;
     int missingLeadershipCount = 0;
+    int unreplicatedPartitionCount = 0;
     for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
-      PartitionState partition = Objects.requireNonNull(image.getPartition(partitionId));
+      TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
+      PartitionState partition = topic.getPartition(partitionId.partitionIndex());
+      if (topic.getConfig().getEffectiveMinIsr(partition) >= partition.getOriginalReplicaCount()) {
+        unreplicatedPartitionCount++;
+      }
       peerIds.addAll(IntList.of(partition.replicas()));
       if (!partition.isInSync(brokerId)) {
         if (IntList.of(partition.getOriginalReplicas()).contains(brokerId)) {
@@ -45,6 +51,7 @@ final class BrokerStatuses {
         List.copyOf(peerIds),
         laggingPartitionCount,
         missingLeadershipCount,
+        unreplicatedPartitionCount,
         image.getFullBrokerIds().contains(brokerId),
         report != null && report.refusesReplicatedBatches());
   }

@@ -2,6 +2,7 @@ package io.quorumlog.broker.operations;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.common.ProcessDescription;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.controllerclient.LocalReplicas;
 import io.quorumlog.controllerclient.message.HealthReport;
@@ -20,6 +21,7 @@ final class HealthService {
   private final Disk disk;
   private final long minFreeBytes;
   private final Worker worker;
+  private final ProcessDescription process;
 
   HealthService(BrokerServices services, Observer observer) {
     this.session = services.session();
@@ -28,6 +30,9 @@ final class HealthService {
     this.disk = services.runtime().getDisk();
     this.minFreeBytes = services.settings().get(StorageSettings.MIN_FREE_BYTES);
     this.worker = services.loop().createWorker("health");
+    this.process =
+        ProcessDescription.describeProcess(
+            services.settings(), services.loop().getWallClockMillis());
   }
 
   ConnectionHandler acceptConnection(Connection connection) {
@@ -69,7 +74,8 @@ final class HealthService {
                     session.getBrokerEpoch(),
                     usableBytes < minFreeBytes,
                     StorageSettings.isDiskFull(usableBytes, minFreeBytes),
-                    observer.canVote())),
+                    observer.canVote(),
+                    process)),
         _ -> connection.close());
   }
 }

@@ -30,6 +30,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /** Answers each {@link OperationsQuery}, and serves the probes of other brokers' queries. */
@@ -92,6 +93,7 @@ public final class OperationsQueryHandler {
         case STOP_CHECK -> readQuorum(quorum -> checkStop(query.nodeIds(), false, quorum));
         case STOP_CHECK_IGNORING_UNREPLICATED ->
             readQuorum(quorum -> checkStop(query.nodeIds(), true, quorum));
+        case PROCESS_INVENTORY -> readQuorum(this::describeNodes);
         case BROKER_STATUS ->
             confirmMetadata(
                 () ->
@@ -134,8 +136,23 @@ public final class OperationsQueryHandler {
             sendEntries(
                 entries ->
                     rule.findUnsafeReasons(
-                            topicName -> access.isAllowedOnTopic(AclOperation.DESCRIBE, topicName))
+                            topicName -> access.isVisible(ResourceType.TOPIC, topicName))
                         .forEach(reason -> entries.put("%06d".formatted(entries.size()), reason)));
+          });
+    }
+
+    private void describeNodes(QuorumDescription quorum) {
+      probeNodes(
+          quorum.voters(),
+          _ -> true,
+          /* requiresSync= */ false,
+          reports -> {
+            ClusterImage image = view.getImage();
+            sendEntries(
+                entries ->
+                    entries.putAll(
+                        ProcessInventories.computeInventory(image, quorum, reports)
+                            .formatEntries()));
           });
     }
 

@@ -98,7 +98,7 @@ record StopRule(
   /** A bare majority of the controllers is a quorum only with most of the witness brokers. */
   private @Nullable String findQuorumReason() {
     List<Integer> voterIds = quorum.voters().stream().map(VoterProgress::nodeId).sorted().toList();
-    Set<Integer> remainingIds = listCaughtUpVoters();
+    Set<Integer> remainingIds = listCaughtUpVoters(quorum);
     int majorityCount = voterIds.size() / 2 + 1;
     boolean stopsVoter = remainingIds.removeAll(nodeIds);
     remainingIds.retainAll(reports.keySet());
@@ -121,7 +121,7 @@ record StopRule(
         : null;
   }
 
-  private Set<Integer> listCaughtUpVoters() {
+  static Set<Integer> listCaughtUpVoters(QuorumDescription quorum) {
     // The leader's own timestamp is the time of the description.
     long leaderMillis =
         quorum.voters().stream()
@@ -195,9 +195,13 @@ record StopRule(
     BrokerRegistration broker = image.getBroker(brokerId);
     return report != null
         && broker != null
-        && broker.state() == BrokerRegistration.State.ACTIVE
-        && broker.brokerEpoch() == report.brokerEpoch()
+        && isFromActiveProcess(report, broker)
         && condition.test(report);
+  }
+
+  static boolean isFromActiveProcess(HealthReport report, BrokerRegistration broker) {
+    return broker.state() == BrokerRegistration.State.ACTIVE
+        && broker.brokerEpoch() == report.brokerEpoch();
   }
 
   private static List<Integer> selectIds(List<Integer> brokerIds, Predicate<Integer> condition) {

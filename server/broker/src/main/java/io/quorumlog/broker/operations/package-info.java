@@ -1,6 +1,7 @@
 /**
- * The server side of {@code safe-to-stop} and {@code rolling-restart}. Any broker answers their
- * queries from confirmed metadata and from probes of other brokers on the internal port.
+ * The server side of {@code safe-to-stop}, {@code rolling-restart} and {@code upgrade}. Any broker
+ * answers their queries from confirmed metadata and from probes of other brokers on the internal
+ * port.
  *
  * <p>Thread: the broker's event loop. Workers visit the partitions and measure the disk.
  *

@@ -97,6 +97,7 @@ public final class ApiAuthorization {
       case ELECT_LEADERS,
           UNREGISTER_BROKER,
           ALTER_PARTITION_REASSIGNMENTS,
+          ALTER_REPLICA_LOG_DIRS,
           ADD_RAFT_VOTER,
           REMOVE_RAFT_VOTER,
           UPDATE_FEATURES,

@@ -3,6 +3,7 @@ package io.quorumlog.common.config;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
+import io.quorumlog.common.Release;
 import io.quorumlog.common.StartupException;
 import java.util.Collections;
 import java.util.List;
@@ -75,6 +76,13 @@ public final class NodeSettings {
           FeatureLevels.MIN_SUPPORTED,
           Short.MAX_VALUE,
           "The highest feature level that this node reports and accepts.");
+
+  /** Like {@link #SIMULATED_MAX_FEATURE_LEVEL}, for the release number. */
+  public static final Setting<String> SIMULATED_RELEASE =
+      Setting.ofString(
+          "simulated.release",
+          System.getProperty("quorumlog.simulated.release", Release.NUMBER),
+          "The release that this node reports.");
 
   public static final Setting<String> RACK =
       Setting.ofString(

@@ -1,5 +1,6 @@
 package io.quorumlog.controllerclient.message;
 
+import io.quorumlog.common.ProcessDescription;
 import io.quorumlog.common.wire.WireCodec;
 
 /**
@@ -12,11 +13,15 @@ import io.quorumlog.common.wire.WireCodec;
  * @param canVote whether its vote as a witness counts
  */
 public record HealthReport(
-    long brokerEpoch, boolean refusesProducers, boolean refusesReplicatedBatches, boolean canVote) {
+    long brokerEpoch,
+    boolean refusesProducers,
+    boolean refusesReplicatedBatches,
+    boolean canVote,
+    ProcessDescription process) {
   public static final WireCodec<HealthReport> CODEC = WireCodec.forType(HealthReport.class);
 
-  public static HealthReport createForController() {
-    return new HealthReport(0, false, false, false);
+  public static HealthReport createForController(ProcessDescription process) {
+    return new HealthReport(0, false, false, false, process);
   }
 
   /**

@@ -4,10 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -17,6 +14,7 @@ import java.util.stream.Collectors;
  * @param laggingPartitionCount the partitions whose ISR lacks it, unless a move is adding it
  * @param missingLeadershipCount the partitions that prefer it as leader, have it in their ISR, and
  *     have another leader
+ * @param unreplicatedPartitionCount its partitions whose min ISR requires all their replicas
  * @param refusesProducers whether it is kept from leading for lack of disk space
  * @param refusesReplicatedBatches whether it has too little disk space to catch up
  */
@@ -28,52 +26,46 @@ public record BrokerStatus(
     List<Integer> peerIds,
     int laggingPartitionCount,
     int missingLeadershipCount,
+    int unreplicatedPartitionCount,
     boolean refusesProducers,
     boolean refusesReplicatedBatches) {
 
   /** Returns values by names such as {@code 4.rack}. */
   public Map<String, String> formatEntries() {
     Map<String, String> entries = new TreeMap<>();
-    BiConsumer<String, Object> writer =
-        (field, value) -> entries.put(brokerId + "." + field, value.toString());
-    writer.accept("isActive", isActive);
-    writer.accept("rack", rack);
-    writer.accept("cellId", cellId);
-    writer.accept(
+    var fields = new NodeEntries(brokerId, entries);
+    fields.putValue("isActive", isActive);
+    fields.putValue("rack", rack);
+    fields.putValue("cellId", cellId);
+    fields.putValue(
         "peerIds", peerIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
-    writer.accept("laggingPartitionCount", laggingPartitionCount);
-    writer.accept("missingLeadershipCount", missingLeadershipCount);
-    writer.accept("refusesProducers", refusesProducers);
-    writer.accept("refusesReplicatedBatches", refusesReplicatedBatches);
+    fields.putValue("laggingPartitionCount", laggingPartitionCount);
+    fields.putValue("missingLeadershipCount", missingLeadershipCount);
+    fields.putValue("unreplicatedPartitionCount", unreplicatedPartitionCount);
+    fields.putValue("refusesProducers", refusesProducers);
+    fields.putValue("refusesReplicatedBatches", refusesReplicatedBatches);
     return entries;
   }
 
   /** Reverses {@link #formatEntries} for any number of brokers. Unknown fields are ignored. */
   public static NavigableMap<Integer, BrokerStatus> parseEntries(Map<String, String> entries) {
-    NavigableMap<Integer, BrokerStatus> statusesById = new TreeMap<>();
-    for (String name : entries.keySet()) {
-      statusesById.computeIfAbsent(
-          Integer.valueOf(name.substring(0, name.indexOf('.'))),
-          brokerId -> parseStatus(brokerId, entries));
-    }
-    return statusesById;
+    return NodeEntries.parseNodes(entries, BrokerStatus::parseStatus);
   }
 
-  private static BrokerStatus parseStatus(int brokerId, Map<String, String> entries) {
-    UnaryOperator<String> reader =
-        field -> Objects.requireNonNull(entries.get(brokerId + "." + field), field);
+  private static BrokerStatus parseStatus(NodeEntries fields) {
     return new BrokerStatus(
-        brokerId,
-        Boolean.parseBoolean(reader.apply("isActive")),
-        reader.apply("rack"),
-        Integer.parseInt(reader.apply("cellId")),
-        Arrays.stream(reader.apply("peerIds").split(",", -1))
+        fields.nodeId(),
+        fields.getBoolean("isActive"),
+        fields.getString("rack"),
+        fields.getInt("cellId"),
+        Arrays.stream(fields.getString("peerIds").split(",", -1))
             .filter(id -> !id.isEmpty())
             .map(Integer::valueOf)
             .toList(),
-        Integer.parseInt(reader.apply("laggingPartitionCount")),
-        Integer.parseInt(reader.apply("missingLeadershipCount")),
-        Boolean.parseBoolean(reader.apply("refusesProducers")),
-        Boolean.parseBoolean(reader.apply("refusesReplicatedBatches")));
+        fields.getInt("laggingPartitionCount"),
+        fields.getInt("missingLeadershipCount"),
+        fields.getInt("unreplicatedPartitionCount"),
+        fields.getBoolean("refusesProducers"),
+        fields.getBoolean("refusesReplicatedBatches"));
   }
 }

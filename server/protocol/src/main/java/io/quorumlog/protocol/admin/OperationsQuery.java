@@ -26,7 +26,9 @@ public record OperationsQuery(Kind kind, NavigableSet<Integer> nodeIds) {
     /** Like {@link #STOP_CHECK}, but accepts the outage of what needs all its replicas. */
     STOP_CHECK_IGNORING_UNREPLICATED,
     /** The result has the entries of a {@link BrokerStatus} for each registered broker. */
-    BROKER_STATUS
+    BROKER_STATUS,
+    /** The result has the entries of the {@link ProcessInventory}. */
+    PROCESS_INVENTORY
   }
 
   /** Throws the exception of INVALID_REQUEST unless {@code name} is from {@link #formatName}. */

@@ -9,6 +9,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AddRaftVoterRequestData;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -126,6 +127,7 @@ record SampleRequests(String name, Uuid topicId) {
                       new DescribeConfigsRequestData.DescribeConfigsResource()
                           .setResourceType(TOPIC_TYPE)
                           .setResourceName(name)));
+      case ALTER_REPLICA_LOG_DIRS -> createDirectoryChange();
       case DESCRIBE_LOG_DIRS -> new DescribeLogDirsRequestData().setTopics(null);
       case UNREGISTER_BROKER -> new UnregisterBrokerRequestData().setBrokerId(99);
       case ALTER_USER_SCRAM_CREDENTIALS ->
@@ -234,6 +236,7 @@ record SampleRequests(String name, Uuid topicId) {
   /** Returns the outcome of the sample request for a client that has the rights. */
   static Errors getExpectedError(ApiKeys apiKey) {
     return switch (apiKey) {
+      case ALTER_REPLICA_LOG_DIRS -> Errors.LOG_DIR_NOT_FOUND;
       case SYNC_GROUP, HEARTBEAT, LEAVE_GROUP -> Errors.UNKNOWN_MEMBER_ID;
       case SASL_HANDSHAKE, SASL_AUTHENTICATE -> Errors.ILLEGAL_SASL_STATE;
       case ELECT_LEADERS -> Errors.ELECTION_NOT_NEEDED;
@@ -292,5 +295,18 @@ record SampleRequests(String name, Uuid topicId) {
     } catch (IOException | ReflectiveOperationException e) {
       throw new IllegalArgumentException("invalid sample of %s: %s".formatted(apiKey, json), e);
     }
+  }
+
+  private AlterReplicaLogDirsRequestData createDirectoryChange() {
+    var directory = new AlterReplicaLogDirsRequestData.AlterReplicaLogDir().setPath("/absent");
+    directory
+        .topics()
+        .add(
+            new AlterReplicaLogDirsRequestData.AlterReplicaLogDirTopic()
+                .setName(name)
+                .setPartitions(List.of(0)));
+    var request = new AlterReplicaLogDirsRequestData();
+    request.dirs().add(directory);
+    return request;
   }
 }
