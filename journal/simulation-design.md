@@ -101,7 +101,7 @@ They reached every other event that is counted under a literal name, except thes
 
 | Events | Why |
 |---|---|
-| `network.*`, `raft.foreign_message_dropped`, `coordinator.record_undecodable`, `broker.transactional_producer_refused` | They need malformed or foreign input, or real sockets |
+| `network.*`, `raft.foreign_message_dropped`, `coordinator.record_undecodable` | They need malformed or foreign input, or real sockets |
 | `admin.response_queue_overflow`, `session.request_queue_full`, `protocol.request_waited_for_memory` | They need far more clients; the first two limits are constants |
 | `coordinator.group_expired` | The shortest retention is a minute, and `CommittedOffsetChecker` does not model expiry |
 | `replication.missed_tombstones`, `replication.records_expired`, `storage.log_compacted` | No workload has retention or compaction |

@@ -5,6 +5,8 @@ import io.quorumlog.broker.admin.AdminSettings;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.load.LoadReporter;
 import io.quorumlog.broker.operations.OperationsQueryHandler;
+import io.quorumlog.broker.produce.ProducerIdHandler;
+import io.quorumlog.broker.produce.ProducerIds;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.broker.security.AuthorizationBarrier;
@@ -41,6 +43,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.Service;
 import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.engine.WalLogStore;
@@ -142,7 +145,7 @@ public final class BrokerNode implements Node {
         new BrokerServices(
             runtime, loop, settings, metadata, session, replicas, store, new LoadMeter());
 
-    List<ApiBinding<?>> bindings = new ArrayList<>(PartitionApis.createBindings(services));
+    var producerIds = new ProducerIds(services);
     long metadataWaitNanos = settings.get(AdminSettings.METADATA_WAIT).toNanos();
     coordinator =
         new GroupCoordinator(
@@ -152,7 +155,14 @@ public final class BrokerNode implements Node {
             metadata,
             action -> session.waitForCurrentMetadata(metadataWaitNanos, _ -> action.run()),
             replicas,
-            security);
+            security,
+            producerIds::issueId);
+    loop.getNetwork().serve(Service.TRANSACTIONS, coordinator::acceptConnection);
+    List<ApiBinding<?>> bindings =
+        new ArrayList<>(
+            PartitionApis.createBindings(
+                services,
+                new ProducerIdHandler(producerIds, coordinator::initTransactionalProducer)));
     coordinator
         .getApiBindings()
         .forEach(binding -> bindings.add(services.loadMeter().observeGroups(binding)));

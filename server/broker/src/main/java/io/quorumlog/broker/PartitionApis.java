@@ -15,11 +15,12 @@ import java.util.List;
 final class PartitionApis {
   private PartitionApis() {}
 
-  static List<ApiBinding<?>> createBindings(BrokerServices services) {
+  static List<ApiBinding<?>> createBindings(
+      BrokerServices services, ProducerIdHandler producerIds) {
     var worker = new ResponseWorker(services.loop(), "offset-requests");
     return List.of(
         new ProduceHandler(services).getApiBinding(),
-        new ProducerIdHandler(services).getApiBinding(),
+        producerIds.getApiBinding(),
         new FetchHandler(services).getApiBinding(),
         new ListOffsetsHandler(services, worker).getApiBinding(),
         new EpochEndHandler(services, worker).getApiBinding(),

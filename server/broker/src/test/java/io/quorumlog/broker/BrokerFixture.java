@@ -1,6 +1,8 @@
 package io.quorumlog.broker;
 
 import io.quorumlog.broker.load.LoadMeter;
+import io.quorumlog.broker.produce.ProducerIdHandler;
+import io.quorumlog.broker.produce.ProducerIds;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.security.ClientSecurity;
 import io.quorumlog.common.Endpoint;
@@ -128,7 +130,16 @@ final class BrokerFixture {
         new ClientGate(
             services,
             new KafkaServer(
-                runtime, loop, settings, () -> null, PartitionApis.createBindings(services)),
+                runtime,
+                loop,
+                settings,
+                () -> null,
+                PartitionApis.createBindings(
+                    services,
+                    new ProducerIdHandler(
+                        new ProducerIds(services),
+                        (_, context) ->
+                            context.closeConnection("this broker has no coordinator")))),
             List.of(new ClientListener("PLAINTEXT", SecurityProtocol.PLAINTEXT, ENDPOINT)),
             new ClientSecurity(runtime, loop, settings, services.metadata()));
     applyRecords(

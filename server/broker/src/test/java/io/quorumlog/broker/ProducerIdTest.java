@@ -107,15 +107,5 @@ class ProducerIdTest extends ProduceFixture {
     }
 
     assertThat(producerIds).doesNotHaveDuplicates().allMatch(id -> id >= 0);
-    assertThat(
-            broker
-                .client
-                .sendRequest(
-                    new InitProducerIdRequestData().setTransactionalId("t"),
-                    4,
-                    InitProducerIdResponseData.class)
-                .waitForResponse()
-                .errorCode())
-        .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
   }
 }

@@ -27,6 +27,9 @@ public final class FeatureLevels {
   /** The lowest level at which a group's record holds each distinct list of topic names once. */
   public static final int SHARES_TOPIC_LISTS = 6;
 
+  /** The lowest level with transactions. */
+  public static final int TRANSACTIONS = 7;
+
   /** The lowest level whose metadata records the brokers on which a deposed leader may run. */
   public static final int RECORDS_HANDOVERS = 6;
 

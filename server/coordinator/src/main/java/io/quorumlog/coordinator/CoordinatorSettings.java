@@ -108,6 +108,20 @@ public final class CoordinatorSettings {
           text -> Setting.parseList(text).stream().map(LogLimits.LogStart::parseLogStart).toList(),
           "The offsets partitions without a complete checkpoint that may continue with the offsets they still hold, each as PARTITION:START_OFFSET from the broker's error.");
 
+  public static final Setting<Duration> MAX_TRANSACTION_TIMEOUT =
+      Setting.ofMillis(
+          "transaction.max.timeout.ms",
+          900_000,
+          1,
+          "The longest transaction.timeout.ms of a producer. An open transaction holds back read_committed consumers.");
+
+  public static final Setting<Duration> TRANSACTIONAL_ID_EXPIRATION =
+      Setting.ofMillis(
+          "transactional.id.expiration.ms",
+          604_800_000,
+          1,
+          "How long a transactional id is kept after its last transaction. Only time with a coordinator counts.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           MIN_SESSION_TIMEOUT,
@@ -124,7 +138,9 @@ public final class CoordinatorSettings {
           OFFSETS_RETENTION_MINUTES,
           RETENTION_CHECK_INTERVAL,
           CHECKPOINT_INTERVAL_BYTES,
-          SALVAGED_LOGS);
+          SALVAGED_LOGS,
+          MAX_TRANSACTION_TIMEOUT,
+          TRANSACTIONAL_ID_EXPIRATION);
 
   private CoordinatorSettings() {}
 

@@ -56,6 +56,7 @@ final class CoordinatorFixture {
   private final Map<Integer, GroupCoordinator> coordinators = new TreeMap<>();
   private final Map<Integer, FakePartition.FakeReplica> replicas = new TreeMap<>();
   private int leaderId = 1;
+  private long lastProducerId;
 
   /** The broker that receives requests. It follows the leader unless a test sets it. */
   int targetBrokerId = 1;
@@ -157,7 +158,8 @@ final class CoordinatorFixture {
               public boolean enforcesAcls() {
                 return !patternAccess.equals(Access.UNRESTRICTED);
               }
-            }));
+            },
+            () -> ++lastProducerId));
     return replica;
   }
 

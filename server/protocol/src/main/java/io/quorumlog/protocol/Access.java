@@ -47,6 +47,10 @@ public interface Access {
     return authorizeOperation(operation, ResourceType.GROUP, groupId);
   }
 
+  default boolean isAllowedOnTransactionalId(AclOperation operation, String transactionalId) {
+    return authorizeOperation(operation, ResourceType.TRANSACTIONAL_ID, transactionalId);
+  }
+
   default boolean isAllowedOnCluster(AclOperation operation) {
     return authorizeOperation(operation, ResourceType.CLUSTER, Resource.CLUSTER_NAME);
   }

@@ -2,6 +2,7 @@ package io.quorumlog.replication;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.storage.ReadableLog;
 import java.util.Set;
@@ -81,6 +82,14 @@ public interface Replica {
    * append that was already replicated may succeed shortly after the leadership has ended.
    */
   void appendBatch(ByteBuf batch, AppendCallback callback);
+
+  /**
+   * Ends a transaction as the leader, and reports NONE once its marker is committed. A repeated or
+   * delayed marker has no effect. The callback may run before this method returns.
+   */
+  default void appendMarker(TransactionMarker marker, Consumer<Errors> callback) {
+    callback.accept(Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT);
+  }
 
   /**
    * Reports whether this replica still led, with a current high watermark, at some time after the

@@ -43,7 +43,10 @@ public enum Service {
   FENCING_NOTICE,
   /** One probe of a node by a broker, for the operator's commands. */
   @WireTag(11)
-  NODE_HEALTH;
+  NODE_HEALTH,
+  /** The markers and verifications of transactions, between any two brokers. */
+  @WireTag(15)
+  TRANSACTIONS;
 
   /** Returns the number that selects this service in a handshake. */
   public int getCode() {

@@ -10,19 +10,25 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rights that each API needs, which are Kafka's. A broker does not start with an API that this
@@ -60,15 +66,33 @@ public final class ApiAuthorization {
           OFFSET_FETCH,
           LIST_GROUPS,
           DESCRIBE_GROUPS,
+          DESCRIBE_TRANSACTIONS,
           CONSUMER_GROUP_DESCRIBE,
           DELETE_GROUPS ->
           CHECKED_PER_RESOURCE;
       case INIT_PRODUCER_ID ->
-          (_, access) ->
-              access.isAllowedOnAnyTopic(AclOperation.WRITE)
-                      || access.isAllowedOnCluster(AclOperation.IDEMPOTENT_WRITE)
-                  ? Errors.NONE
-                  : Errors.CLUSTER_AUTHORIZATION_FAILED;
+          (request, access) ->
+              checkProducer(((InitProducerIdRequestData) request).transactionalId(), access);
+      case END_TXN ->
+          (request, access) ->
+              checkProducer(((EndTxnRequestData) request).transactionalId(), access);
+      case ADD_OFFSETS_TO_TXN ->
+          (request, access) ->
+              checkTransactionalCommit(
+                  ((AddOffsetsToTxnRequestData) request).transactionalId(),
+                  ((AddOffsetsToTxnRequestData) request).groupId(),
+                  access);
+      // The handlers of these two also check each topic.
+      case ADD_PARTITIONS_TO_TXN ->
+          (request, access) ->
+              checkProducer(
+                  ((AddPartitionsToTxnRequestData) request).v3AndBelowTransactionalId(), access);
+      case TXN_OFFSET_COMMIT ->
+          (request, access) ->
+              checkTransactionalCommit(
+                  ((TxnOffsetCommitRequestData) request).transactionalId(),
+                  ((TxnOffsetCommitRequestData) request).groupId(),
+                  access);
       case JOIN_GROUP ->
           requireOnGroup(AclOperation.READ, request -> ((JoinGroupRequestData) request).groupId());
       case SYNC_GROUP ->
@@ -204,5 +228,25 @@ public final class ApiAuthorization {
         access.isAllowedOnGroup(operation, groupIdGetter.apply(request))
             ? Errors.NONE
             : Errors.GROUP_AUTHORIZATION_FAILED;
+  }
+
+  private static Errors checkProducer(@Nullable String transactionalId, Access access) {
+    if (transactionalId != null) {
+      return access.isAllowedOnTransactionalId(AclOperation.WRITE, transactionalId)
+          ? Errors.NONE
+          : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+    }
+    return access.isAllowedOnAnyTopic(AclOperation.WRITE)
+            || access.isAllowedOnCluster(AclOperation.IDEMPOTENT_WRITE)
+        ? Errors.NONE
+        : Errors.CLUSTER_AUTHORIZATION_FAILED;
+  }
+
+  private static Errors checkTransactionalCommit(
+      String transactionalId, String groupId, Access access) {
+    Errors error = checkProducer(transactionalId, access);
+    return error != Errors.NONE || access.isAllowedOnGroup(AclOperation.READ, groupId)
+        ? error
+        : Errors.GROUP_AUTHORIZATION_FAILED;
   }
 }

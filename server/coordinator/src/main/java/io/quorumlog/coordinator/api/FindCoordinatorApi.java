@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.api;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
@@ -58,7 +59,8 @@ public final class FindCoordinatorApi {
   }
 
   private Coordinator locateCoordinator(byte keyType, String key, RequestContext context) {
-    if (keyType == CoordinatorType.TRANSACTION.id()) {
+    boolean isTransaction = keyType == CoordinatorType.TRANSACTION.id();
+    if (isTransaction && metadata.getImage().getFeatures().level() < FeatureLevels.TRANSACTIONS) {
       // The Java client fails at once on any non-retriable error, but hides the message of an
       // authorization error. librdkafka shows the message, but retries all other errors.
       Errors error =
@@ -66,12 +68,22 @@ public final class FindCoordinatorApi {
               ? Errors.UNSUPPORTED_VERSION
               : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
       return createError(
-          key, error, "Quorumlog does not support transactions; unset transactional.id");
+          key,
+          error,
+          "the cluster does not support transactions below %s=%d"
+              .formatted(FeatureLevels.FEATURE_NAME, FeatureLevels.TRANSACTIONS));
     }
-    if (keyType != CoordinatorType.GROUP.id()) {
+    if (!isTransaction && keyType != CoordinatorType.GROUP.id()) {
       return createError(key, Errors.INVALID_REQUEST, "unsupported coordinator keyType=" + keyType);
     }
-    if (!context.getAccess().isAllowedOnGroup(AclOperation.DESCRIBE, key)) {
+    if (isTransaction
+        && !context.getAccess().isAllowedOnTransactionalId(AclOperation.DESCRIBE, key)) {
+      return createError(
+          key,
+          Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+          "no ACL allows describing this transactional id");
+    }
+    if (!isTransaction && !context.getAccess().isAllowedOnGroup(AclOperation.DESCRIBE, key)) {
       return createError(
           key, Errors.GROUP_AUTHORIZATION_FAILED, "no ACL allows describing this group");
     }

@@ -236,7 +236,7 @@ public final class OffsetCommitApi {
    * Adds the valid partitions of {@code requested} to {@code output}, and returns a response with
    * the errors of the others.
    */
-  private OffsetCommitResponseTopic collectOffsets(
+  OffsetCommitResponseTopic collectOffsets(
       OffsetCommitRequestTopic requested,
       short version,
       Access access,

@@ -2,8 +2,8 @@ package io.quorumlog.coordinator.api;
 
 import io.quorumlog.coordinator.partition.CommittedGroups;
 import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.StoredGroup;
-import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.ListResponse;
@@ -23,6 +23,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * OffsetFetch. The followers confirm each read, so a deposed leader never returns an offset that
@@ -77,7 +78,8 @@ public final class OffsetFetchApi {
                 batches.<List<OffsetFetchRequestGroup>, OffsetQuery>runListBatch(
                     context,
                     groups,
-                    (entries, callback) -> startQuery(entries, context, callback),
+                    (entries, callback) ->
+                        startQuery(entries, request.requireStable(), context, callback),
                     queries ->
                         version >= FIRST_BATCHED_VERSION
                             ? new ListResponse<>(
@@ -103,12 +105,13 @@ public final class OffsetFetchApi {
   /** All {@code entries} have the same group id. Returns the expected size of its response. */
   private int startQuery(
       List<OffsetFetchRequestGroup> entries,
+      boolean requiresStable,
       RequestContext context,
       Consumer<OffsetQuery> callback) {
     String groupId = entries.getFirst().groupId();
     Access access = context.getAccess();
-    BiConsumer<Errors, List<TopicOffsets>> completion =
-        (error, offsets) ->
+    BiConsumer<Errors, @Nullable StoredGroup> completion =
+        (error, group) ->
             callback.accept(
                 new OffsetQuery(
                     entries,
@@ -116,28 +119,26 @@ public final class OffsetFetchApi {
                     access,
                     metadata.getImage(),
                     adaptError(error, context),
-                    offsets));
+                    group == null
+                        ? List.of()
+                        : OffsetQuery.takeRequestedSnapshots(
+                            entries, context.getApiVersion(), metadata.getImage(), group),
+                    group != null && requiresStable
+                        ? group.collectUnstablePartitions()
+                        : PartitionSet.EMPTY));
     int entryCount = QUERY_UNITS + OffsetQuery.countRequestedEntries(entries);
     CommittedGroups shard = router.findCommittedGroups(groupId);
     if (!access.isAllowedOnGroup(AclOperation.DESCRIBE, groupId)) {
-      completion.accept(Errors.GROUP_AUTHORIZATION_FAILED, List.of());
+      completion.accept(Errors.GROUP_AUTHORIZATION_FAILED, null);
     } else if (shard == null) {
-      completion.accept(router.getRoutingError(groupId), List.of());
+      completion.accept(router.getRoutingError(groupId), null);
     } else {
       StoredGroup known = shard.getStore().getGroup(groupId);
       entryCount +=
           known == null || !OffsetQuery.asksForAllTopics(entries) ? 0 : known.countOffsets();
       shard.confirmLeadership(
           context.containFailures(
-              error -> {
-                StoredGroup group = shard.getStore().getGroup(groupId);
-                completion.accept(
-                    error,
-                    group == null
-                        ? List.of()
-                        : OffsetQuery.takeRequestedSnapshots(
-                            entries, context.getApiVersion(), metadata.getImage(), group));
-              }));
+              error -> completion.accept(error, shard.getStore().getGroup(groupId))));
     }
     return entryCount;
   }

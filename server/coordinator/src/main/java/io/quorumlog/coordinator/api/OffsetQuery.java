@@ -1,6 +1,8 @@
 package io.quorumlog.coordinator.api;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.CommittedOffset;
+import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.metadata.ClusterImage;
@@ -31,6 +33,7 @@ import org.apache.kafka.common.resource.ResourceType;
  * any thread can create the response.
  *
  * @param entries the request's entries for the group
+ * @param unstablePartitions those whose offset the client must ask for again
  */
 record OffsetQuery(
     List<OffsetFetchRequestGroup> entries,
@@ -38,7 +41,8 @@ record OffsetQuery(
     Access access,
     ClusterImage image,
     Errors groupError,
-    List<TopicOffsets> offsets) {
+    List<TopicOffsets> offsets,
+    PartitionSet unstablePartitions) {
 
   static boolean asksForAllTopics(List<OffsetFetchRequestGroup> entries) {
     return entries.stream().anyMatch(entry -> entry.topics() == null);
@@ -149,8 +153,12 @@ record OffsetQuery(
     var response =
         new OffsetFetchResponseTopics().setName(requested.name()).setTopicId(requested.topicId());
     for (int partitionIndex : requested.partitionIndexes()) {
+      boolean isUnstable =
+          topic != null
+              && error == Errors.NONE
+              && unstablePartitions.contains(new PartitionId(topic.getId(), partitionIndex));
       CommittedOffset committed =
-          stored == null ? CommittedOffset.NONE : stored.findOffset(partitionIndex);
+          stored == null || isUnstable ? CommittedOffset.NONE : stored.findOffset(partitionIndex);
       response
           .partitions()
           .add(
@@ -159,7 +167,7 @@ record OffsetQuery(
                   .setCommittedOffset(committed.offset())
                   .setCommittedLeaderEpoch(committed.leaderEpoch())
                   .setMetadata(committed.metadata())
-                  .setErrorCode(error.code()));
+                  .setErrorCode(isUnstable ? Errors.UNSTABLE_OFFSET_COMMIT.code() : error.code()));
     }
     return response;
   }

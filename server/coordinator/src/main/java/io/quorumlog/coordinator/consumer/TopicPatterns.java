@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Validates and compiles subscriptions by regular expression. KIP-848 prescribes RE2, which matches
  * in linear time. RE2/J bounds neither its program nor its recursion, so {@link PatternCost} does.
  */
-final class TopicPatterns {
+public final class TopicPatterns {
   private static final int MAX_LENGTH = 4000;
   private static final long MAX_EXPANDED_LENGTH = 100_000;
 
@@ -55,7 +55,7 @@ final class TopicPatterns {
    *
    * @throws InvalidRegularExpression if it is malformed or exceeds a limit
    */
-  static Pattern compileRegex(String regex) {
+  public static Pattern compileRegex(String regex) {
     if (regex.length() > MAX_LENGTH) {
       throw new InvalidRegularExpression(
           "the topic regex has %d characters, and the limit is %d"

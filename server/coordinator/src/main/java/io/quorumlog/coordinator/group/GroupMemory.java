@@ -26,6 +26,9 @@ public final class GroupMemory {
   private final LogThrottle logThrottle = new LogThrottle();
   private long usedBytes;
 
+  /** The part of {@link #usedBytes} that belongs to transactional ids. */
+  private long transactionBytes;
+
   public GroupMemory(NodeRuntime runtime, EventLoop loop) {
     this.runtime = runtime;
     this.loop = loop;
@@ -62,6 +65,39 @@ public final class GroupMemory {
           growthBytes,
           usedBytes,
           limitBytes + marginBytes);
+    }
+    return false;
+  }
+
+  /** Like {@link #addUsage}, for the state of transactional ids. */
+  public void addTransactionUsage(long sizeBytes) {
+    usedBytes += sizeBytes;
+    transactionBytes += sizeBytes;
+  }
+
+  /**
+   * Returns whether {@code transactionalId} may grow by {@code growthBytes}, and reports a refusal.
+   * New ids get at most half of the memory, so that they keep out neither groups nor the stored
+   * ids' transactions.
+   */
+  public boolean admitTransactionGrowth(
+      String transactionalId, long growthBytes, boolean isStored) {
+    long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
+    long marginBytes = isStored ? limitBytes / 8 : 0;
+    if (growthBytes <= 0
+        || (usedBytes + growthBytes <= limitBytes + marginBytes
+            && transactionBytes + growthBytes <= limitBytes / 2 + marginBytes)) {
+      return true;
+    }
+    runtime.countEvent("coordinator.transaction_memory_exhausted");
+    if (logThrottle.tryAcquire(loop.getNanos())) {
+      LOG.warn(
+          "Transactional id {} cannot grow by {} bytes, because transactions use {} and groups {} of the {} bytes that the heap allows them: lower transactional.id.expiration.ms, or give the broker more memory",
+          transactionalId,
+          growthBytes,
+          transactionBytes,
+          usedBytes - transactionBytes,
+          limitBytes);
     }
     return false;
   }

@@ -7,6 +7,7 @@ import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.OffsetsLogRecord;
 import io.quorumlog.coordinator.state.OffsetsLogRecord.CheckpointChunk;
+import io.quorumlog.coordinator.state.TransactionRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -72,10 +73,10 @@ final class LogReplay {
       case CheckpointChunk chunk -> collectChunk(chunk, /* replacesState= */ false);
       case OffsetsLogRecord.ReplacementChunk(CheckpointChunk chunk) ->
           collectChunk(chunk, /* replacesState= */ true);
-      case GroupRecord record -> {
+      case GroupRecord _, TransactionRecord _ -> {
         bytesSinceCheckpoint += entry.sizeBytes();
         if (store != null) {
-          store.applyRecord(record, entry.offset());
+          applyChange(store, entry);
         }
       }
     }
@@ -107,12 +108,19 @@ final class LogReplay {
     if (needsState && lastCheckpointOffset >= startOffset) {
       store = GroupStore.decodeCheckpoint(ByteBufUtil.getBytes(checkpoint));
       for (LogEntry entry : deferredEntries) {
-        if (entry.offset() >= lastCheckpointOffset
-            && entry.record() instanceof GroupRecord record) {
-          store.applyRecord(record, entry.offset());
+        if (entry.offset() >= lastCheckpointOffset) {
+          applyChange(store, entry);
         }
       }
       deferredEntries.clear();
+    }
+  }
+
+  private static void applyChange(GroupStore store, LogEntry entry) {
+    if (entry.record() instanceof GroupRecord record) {
+      store.applyRecord(record, entry.offset());
+    } else if (entry.record() instanceof TransactionRecord record) {
+      store.getTransactions().applyRecord(record);
     }
   }
 }

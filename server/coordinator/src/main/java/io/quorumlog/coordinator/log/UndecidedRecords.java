@@ -6,6 +6,7 @@ import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.OffsetsLogRecord;
 import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.coordinator.state.TransactionRecord;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
@@ -89,6 +90,8 @@ public final class UndecidedRecords {
           GroupRecord.CommitOffsetsWithRetention _,
           GroupRecord.DeleteOffsetsV2 _,
           GroupRecord.DeleteTopics _,
+          GroupRecord.AddPendingOffsets _,
+          GroupRecord.EndTransaction _,
           GroupRecord.AgeOffsets _,
           GroupRecord.ResetAges _,
           GroupRecord.SetSilences _ ->
@@ -157,7 +160,7 @@ public final class UndecidedRecords {
       for (LogEntry entry : LogEntry.decodeEntries(batches)) {
         switch (entry.record()) {
           case GroupRecord record -> records.add(record);
-          case OffsetsLogRecord.CheckpointChunk _ -> {}
+          case OffsetsLogRecord.CheckpointChunk _, TransactionRecord _ -> {}
           case OffsetsLogRecord.ReplacementChunk _ -> {
             return Optional.empty();
           }

@@ -5,6 +5,7 @@ import io.quorumlog.coordinator.group.BackgroundWork;
 import io.quorumlog.coordinator.group.GroupLimits;
 import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.log.LogLimits;
+import io.quorumlog.coordinator.transaction.TransactionEnvironment;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
@@ -20,6 +21,7 @@ public record CoordinatorEnvironment(
     GroupMemory memory,
     MetadataView metadata,
     AssignmentService assignments,
+    TransactionEnvironment transactions,
     GroupLimits groupLimits,
     LogLimits logLimits,
     Duration offsetsRetention,

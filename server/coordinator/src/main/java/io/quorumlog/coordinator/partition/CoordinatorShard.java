@@ -14,10 +14,15 @@ import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
+import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.coordinator.state.Membership;
 import io.quorumlog.coordinator.state.MixedMembership;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.coordinator.state.TransactionRecord;
+import io.quorumlog.coordinator.transaction.TransactionCoordinator;
+import io.quorumlog.coordinator.transaction.TransactionHost;
+import io.quorumlog.coordinator.transaction.TransactionalCommits;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
@@ -36,8 +41,8 @@ import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** The coordinator of one offsets partition's groups, within one leader epoch. */
-public final class CoordinatorShard implements GroupHost, CommittedGroups {
+/** The coordinator of one offsets partition's groups and transactions, within one leader epoch. */
+public final class CoordinatorShard implements GroupHost, CommittedGroups, TransactionHost {
   /** The units of {@link SliceScheduler} that restoring a small group costs. */
   private static final int RESTORE_UNITS = 50;
 
@@ -50,6 +55,8 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
   private final GroupStore store;
   private final CommitOrder commitOrder;
   private final OffsetRetention retention;
+  private final TransactionCoordinator transactions;
+  private final TransactionalCommits transactionalCommits;
   private final Consumer<Errors> failureHandler;
 
   /** The groups that have members or uncommitted changes. All others are only in {@link #store}. */
@@ -75,6 +82,8 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
     leaderEpoch = replica.getLeaderEpoch();
     this.commitOrder = commitOrder;
     retention = new OffsetRetention(this, environment);
+    transactions = new TransactionCoordinator(this, environment.transactions());
+    transactionalCommits = new TransactionalCommits(this, environment.transactions().calls());
     writer =
         new OffsetsLogWriter(
             environment.loop(),
@@ -112,6 +121,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
         shard.unrestoredGroupIds.add(stored.getGroupId());
       }
     }
+    shard.transactions.resumeTransactions();
     // A request restores its group at once. This starts the sessions of those that send none.
     environment
         .loop()
@@ -258,6 +268,42 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
         });
   }
 
+  /** Like {@link #writeCommit}, for the offsets of a transaction. */
+  public void writePendingOffsets(
+      GroupRecord.AddPendingOffsets pending, Consumer<Errors> callback) {
+    long growthBytes =
+        (store.getGroup(pending.groupId()) == null
+                ? HeapSizes.GROUP_BYTES + pending.groupId().length()
+                : 0)
+            + pending.topics().stream().mapToLong(HeapSizes::estimatePendingOffsets).sum();
+    // Unlike a plain commit, each of a running application needs memory until its marker.
+    if (!admitGrowth(
+        pending.groupId(), growthBytes, store.getGroup(pending.groupId()) == null ? 0 : 1)) {
+      environment.loop().execute(() -> callback.accept(GroupMemory.EXHAUSTED));
+      return;
+    }
+    environment.memory().addUsage(growthBytes);
+    writer.writeRecord(
+        pending,
+        error -> {
+          environment.memory().addUsage(-growthBytes);
+          callback.accept(error);
+        });
+  }
+
+  @Override
+  public long appendRecord(TransactionRecord record, Consumer<Errors> callback) {
+    return writer.writeRecord(record, callback) ? replica.getLog().getEndOffset() : -1;
+  }
+
+  public TransactionCoordinator getTransactions() {
+    return transactions;
+  }
+
+  public TransactionalCommits getTransactionalCommits() {
+    return transactionalCommits;
+  }
+
   @Override
   public void writeRecord(GroupRecord record, Consumer<Errors> callback) {
     writer.writeRecord(record, callback);
@@ -361,6 +407,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
         && store.equals(reader.getStore());
   }
 
+  @Override
   public boolean isClosed() {
     return closed;
   }
@@ -375,13 +422,14 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
 
   void handleAppliedRecords() {
     writer.completeWrites();
-    if (trimmer.isTrimDue()) {
+    if (trimmer.isTrimDue() || transactions.isWriteApplied(reader.getAppliedOffset())) {
       // The caller is a listener of the replica, which is in the middle of a change.
       environment
           .loop()
           .execute(
               () -> {
                 if (!closed) {
+                  transactions.handleAppliedRecords(reader.getAppliedOffset());
                   trimmer.trimLog();
                 }
               });
@@ -401,6 +449,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups {
     unrestoredGroupIds.clear();
     groupsById.values().forEach(group -> group.close(error));
     writer.close();
+    transactions.close(error);
   }
 
   private void restoreGroup(String groupId, Membership membership) {

@@ -91,6 +91,7 @@ final class OffsetRetention {
               if (includesAging) {
                 lastAgingNanos = environment.runningClock().getNanos();
                 shard.getCommitOrder().removeObsoleteSources();
+                shard.getTransactions().ageTransactionalIds(elapsedMillis);
               }
               startDueSweep();
             });

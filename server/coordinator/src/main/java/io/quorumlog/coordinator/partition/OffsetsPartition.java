@@ -39,6 +39,7 @@ final class OffsetsPartition implements Replica.Listener {
 
   private int lastLedEpoch;
   private long chargedBytes;
+  private long chargedTransactionBytes;
   private int lastReportedEpoch = ReadableLog.NO_EPOCH;
 
   private OffsetsPartition(CoordinatorEnvironment environment, Replica replica) {
@@ -160,6 +161,10 @@ final class OffsetsPartition implements Replica.Listener {
     }
     updateCommitOrder();
     reader.applyCommittedRecords();
+    GroupStore store = reader.getStore();
+    if (store != null) {
+      store.getTransactions().recordStartTimes(environment.loop().getNanos());
+    }
     updateMemoryUsage();
     if (shard != null && !shard.isCurrent()) {
       closeShard(Errors.NOT_COORDINATOR);
@@ -200,6 +205,9 @@ final class OffsetsPartition implements Replica.Listener {
     long heapBytes = store == null ? 0 : store.getHeapBytes();
     environment.memory().addUsage(heapBytes - chargedBytes);
     chargedBytes = heapBytes;
+    long transactionBytes = store == null ? 0 : store.getTransactions().getHeapBytes();
+    environment.memory().addTransactionUsage(transactionBytes - chargedTransactionBytes);
+    chargedTransactionBytes = transactionBytes;
   }
 
   private void openShard() {

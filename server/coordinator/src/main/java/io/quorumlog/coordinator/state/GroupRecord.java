@@ -1,6 +1,8 @@
 package io.quorumlog.coordinator.state;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 import java.util.List;
 import java.util.Map;
@@ -104,4 +106,19 @@ public sealed interface GroupRecord extends OffsetsLogRecord {
   @WireTag(10)
   record SetSilences(String groupId, Map<String, Integer> millisByMemberId)
       implements GroupRecord {}
+
+  /**
+   * Stores offsets that take effect if their transaction commits, and creates the group if
+   * necessary.
+   */
+  @WireTag(23)
+  @Since(6)
+  record AddPendingOffsets(
+      String groupId, long producerId, int transactionNumber, List<TopicOffsets> topics)
+      implements GroupRecord {}
+
+  /** Commits or discards a transaction's pending offsets. It has no effect if it is repeated. */
+  @WireTag(24)
+  @Since(6)
+  record EndTransaction(String groupId, TransactionMarker marker) implements GroupRecord {}
 }

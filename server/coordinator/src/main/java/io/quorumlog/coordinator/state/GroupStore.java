@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.state;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import java.util.Collection;
@@ -11,11 +12,12 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The committed groups of one offsets partition. */
+/** The committed groups and transactional ids of one offsets partition. */
 public final class GroupStore {
   private static final WireCodec<Checkpoint> CHECKPOINT_CODEC = WireCodec.forType(Checkpoint.class);
 
   private final Map<String, StoredGroup> groupsById = new LinkedHashMap<>();
+  private final TransactionStore transactions = new TransactionStore();
   private long heapBytes;
 
   /** The versions of the checkpoint format. */
@@ -30,7 +32,9 @@ public final class GroupStore {
 
     /** Adds the retention periods that commits have requested. */
     @WireTag(3)
-    record Version3(List<StoredGroup.SnapshotV3> groups) implements Checkpoint {}
+    record Version3(
+        List<StoredGroup.SnapshotV3> groups, @Since(6) TransactionStore.Snapshot transactions)
+        implements Checkpoint {}
   }
 
   /** Restores a store from the result of {@link #captureCheckpoint}. */
@@ -43,10 +47,14 @@ public final class GroupStore {
       case Checkpoint.Version2(List<StoredGroup.SnapshotV2> groups) ->
           groups.forEach(
               snapshot -> store.groupsById.put(snapshot.groupId(), new StoredGroup(snapshot)));
-      case Checkpoint.Version3(List<StoredGroup.SnapshotV3> groups) ->
-          groups.forEach(
-              snapshot ->
-                  store.groupsById.put(snapshot.state().groupId(), new StoredGroup(snapshot)));
+      case Checkpoint.Version3 checkpoint -> {
+        checkpoint
+            .groups()
+            .forEach(
+                snapshot ->
+                    store.groupsById.put(snapshot.state().groupId(), new StoredGroup(snapshot)));
+        store.transactions.restoreSnapshot(checkpoint.transactions());
+      }
     }
     store.heapBytes = store.getGroups().stream().mapToLong(StoredGroup::estimateHeapBytes).sum();
     return store;
@@ -56,7 +64,8 @@ public final class GroupStore {
   public Supplier<byte[]> captureCheckpoint(int clusterLevel) {
     var checkpoint =
         new Checkpoint.Version3(
-            groupsById.values().stream().map(group -> group.createSnapshot(clusterLevel)).toList());
+            groupsById.values().stream().map(group -> group.createSnapshot(clusterLevel)).toList(),
+            transactions.createSnapshot());
     return () -> CHECKPOINT_CODEC.encodeStored(checkpoint, clusterLevel);
   }
 
@@ -73,6 +82,10 @@ public final class GroupStore {
     }
     StoredGroup newGroup = new StoredGroup(commit.groupId());
     return newGroup.estimateHeapBytes() + newGroup.estimateGrowthBytes(commit.topics());
+  }
+
+  public TransactionStore getTransactions() {
+    return transactions;
   }
 
   public @Nullable StoredGroup getGroup(String groupId) {
@@ -107,11 +120,13 @@ public final class GroupStore {
     }
     switch (record) {
       case GroupRecord.CommitOffsets commit -> {
-        group.putOffsets(commit.topics(), 0);
+        group.commitOffsets(commit.topics(), 0);
         group.recordActivity(logOffset);
       }
       case GroupRecord.CommitOffsetsWithRetention retained ->
-          group.putOffsets(retained.commit().topics(), retained.retentionMillis());
+          group.commitOffsets(retained.commit().topics(), retained.retentionMillis());
+      case GroupRecord.AddPendingOffsets pending -> group.addPendingOffsets(pending);
+      case GroupRecord.EndTransaction end -> group.endTransaction(end.marker());
       case GroupRecord.ResetAges reset -> group.resetAges(reset.topicIds());
       case GroupRecord.SetMembership change -> {
         group.setMembership(change.membership());
@@ -136,7 +151,7 @@ public final class GroupStore {
       case GroupRecord.DeleteGroup _ -> groupsById.remove(record.groupId());
       case GroupRecord.AgeOffsets aging -> {
         group.ageOffsets(aging);
-        if (group.getTopicIds().isEmpty() && !group.getMembership().hasMembers()) {
+        if (group.isUnused()) {
           groupsById.remove(record.groupId());
         }
       }
@@ -151,6 +166,7 @@ public final class GroupStore {
   private static boolean createsGroup(GroupRecord record) {
     return record instanceof GroupRecord.CommitOffsets
         || record instanceof GroupRecord.CommitOffsetsWithRetention
+        || record instanceof GroupRecord.AddPendingOffsets
         || record instanceof GroupRecord.SetMembership
         || record instanceof GroupRecord.ChangeConsumerMembers
         || record instanceof GroupRecord.ChangeMixedMembers;

@@ -12,6 +12,13 @@ public final class HeapSizes {
   public static final long GROUP_BYTES = 576;
   static final long OFFSET_TOPIC_BYTES = 480;
   static final long OFFSET_BYTES = 28;
+  private static final long TRANSACTION_BYTES = 320;
+
+  /** An open transaction has a timer, and in the end a call to each participant. */
+  private static final long OPEN_TRANSACTION_BYTES = 640;
+
+  private static final long PARTICIPANT_BYTES = 320;
+
   private static final long STRING_BYTES = 48;
   private static final long MAP_ENTRY_BYTES = 56;
 
@@ -25,6 +32,26 @@ public final class HeapSizes {
   public static long estimateAssignment(PartitionSet partitions) {
     return ASSIGNED_TOPIC_BYTES * partitions.indexesByTopic().size()
         + ASSIGNED_PARTITION_BYTES * partitions.countPartitions();
+  }
+
+  public static long estimateTransaction(@Nullable StoredTransaction transaction) {
+    if (transaction == null) {
+      return 0;
+    }
+    Participants participants = transaction.participants();
+    return TRANSACTION_BYTES
+        + estimateString(transaction.transactionalId())
+        + (transaction.isOpen() ? OPEN_TRANSACTION_BYTES : 0)
+        + PARTICIPANT_BYTES
+            * (participants.partitions().countPartitions() + participants.groupIds().size())
+        + participants.groupIds().stream().mapToLong(HeapSizes::estimateString).sum();
+  }
+
+  /** Is at least what the offsets add to their group when they are committed. */
+  public static long estimatePendingOffsets(TopicOffsets offsets) {
+    return OFFSET_TOPIC_BYTES
+        + OFFSET_BYTES * offsets.offsets().length
+        + offsets.metadata().values().stream().mapToLong(HeapSizes::estimateMetadata).sum();
   }
 
   static long estimateString(String text) {

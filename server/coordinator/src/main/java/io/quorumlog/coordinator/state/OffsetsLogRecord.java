@@ -7,7 +7,10 @@ import io.quorumlog.common.wire.WireTag;
  * tag.
  */
 public sealed interface OffsetsLogRecord
-    permits GroupRecord, OffsetsLogRecord.CheckpointChunk, OffsetsLogRecord.ReplacementChunk {
+    permits GroupRecord,
+        TransactionRecord,
+        OffsetsLogRecord.CheckpointChunk,
+        OffsetsLogRecord.ReplacementChunk {
   /**
    * A part of an encoded {@link GroupStore}.
    *

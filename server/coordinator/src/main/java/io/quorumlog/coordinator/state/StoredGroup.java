@@ -1,5 +1,7 @@
 package io.quorumlog.coordinator.state;
 
+import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.common.wire.Since;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -26,6 +28,8 @@ public final class StoredGroup {
 
   /** The longest retention that a commit has requested for one of each topic's offsets, if any. */
   private final Map<UUID, Long> retentionsMillis = new TreeMap<>();
+
+  private final PendingOffsets pendingOffsets = new PendingOffsets();
 
   private Membership membership = ClassicMembership.NONE;
 
@@ -62,7 +66,10 @@ public final class StoredGroup {
       Map<UUID, Long> agesMillis) {}
 
   /** A group's entry in a checkpoint of version 3. */
-  record SnapshotV3(SnapshotV2 state, Map<UUID, Long> retentionsMillis) {}
+  record SnapshotV3(
+      SnapshotV2 state,
+      Map<UUID, Long> retentionsMillis,
+      @Since(6) List<PendingOffsets.Entry> pendingOffsets) {}
 
   StoredGroup(String groupId) {
     this.groupId = groupId;
@@ -90,6 +97,7 @@ public final class StoredGroup {
   StoredGroup(SnapshotV3 snapshot) {
     this(snapshot.state());
     retentionsMillis.putAll(snapshot.retentionsMillis());
+    snapshot.pendingOffsets().forEach(pendingOffsets::addEntry);
   }
 
   public String getGroupId() {
@@ -173,12 +181,43 @@ public final class StoredGroup {
                     .equals(getOffset(update.topicId(), update.partitionIndexes()[rowIndex])));
   }
 
+  /** Returns the partitions whose offset an open transaction may still change. */
+  public PartitionSet collectUnstablePartitions() {
+    return pendingOffsets.isEmpty() ? PartitionSet.EMPTY : pendingOffsets.collectPartitions();
+  }
+
+  public boolean hasPendingOffsets(long producerId) {
+    return pendingOffsets.containsProducer(producerId);
+  }
+
+  boolean isUnused() {
+    return offsetsByTopic.isEmpty() && pendingOffsets.isEmpty() && !getMembership().hasMembers();
+  }
+
+  /** Applies a commit outside any transaction, which replaces the pending offsets too. */
+  void commitOffsets(List<TopicOffsets> topics, long retentionMillis) {
+    topics.forEach(
+        topic -> pendingOffsets.removePartitions(topic.topicId(), topic.partitionIndexes()));
+    putOffsets(topics, retentionMillis);
+  }
+
+  void addPendingOffsets(GroupRecord.AddPendingOffsets pending) {
+    for (TopicOffsets topic : pending.topics()) {
+      pendingOffsets.addEntry(
+          new PendingOffsets.Entry(pending.producerId(), pending.transactionNumber(), topic));
+    }
+  }
+
+  void endTransaction(TransactionMarker marker) {
+    putOffsets(pendingOffsets.applyMarker(marker), 0);
+  }
+
   public int countOffsets() {
     return offsetsByTopic.values().stream().mapToInt(OffsetTable::getRowCount).sum();
   }
 
   long estimateHeapBytes() {
-    return estimateBytesWithoutOffsets() + offsetBytes;
+    return estimateBytesWithoutOffsets() + offsetBytes + pendingOffsets.getHeapBytes();
   }
 
   long estimateGrowthBytes(List<TopicOffsets> topics) {
@@ -283,7 +322,7 @@ public final class StoredGroup {
   }
 
   /** {@code retentionMillis} is 0 if the commit requests none. */
-  void putOffsets(List<TopicOffsets> topics, long retentionMillis) {
+  private void putOffsets(List<TopicOffsets> topics, long retentionMillis) {
     for (TopicOffsets topic : topics) {
       agesMillis.remove(topic.topicId());
       changeOffsets(topic.topicId(), offsets -> offsets.putOffsets(topic));
@@ -306,6 +345,7 @@ public final class StoredGroup {
   }
 
   void removeOffsets(PartitionSet partitions) {
+    partitions.indexesByTopic().forEach(pendingOffsets::removePartitions);
     partitions
         .indexesByTopic()
         .forEach(
@@ -331,7 +371,8 @@ public final class StoredGroup {
             new TreeMap<>(silencesMillis),
             takeSnapshots(),
             new TreeMap<>(agesMillis)),
-        new TreeMap<>(retentionsMillis));
+        new TreeMap<>(retentionsMillis),
+        pendingOffsets.listEntries());
   }
 
   private void changeOffsets(UUID topicId, Consumer<OffsetTable> change) {

@@ -1,9 +1,11 @@
 package io.quorumlog.coordinator.state;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * Committed offsets of one topic, in columns of equal length. The topic id keeps a recreated topic
@@ -40,6 +42,21 @@ public record TopicOffsets(
             && partitionIndex < partitionIndexes.length
             && partitionIndexes[partitionIndex] == partitionIndex;
     return isAtOwnIndex ? partitionIndex : Arrays.binarySearch(partitionIndexes, partitionIndex);
+  }
+
+  /** Returns this object if it has no row for {@code removedIndexes}. */
+  TopicOffsets removeRows(IntSet removedIndexes) {
+    if (IntStream.of(partitionIndexes).noneMatch(removedIndexes::contains)) {
+      return this;
+    }
+    var kept = new Builder(topicId, partitionIndexes.length);
+    for (int rowIndex = 0; rowIndex < partitionIndexes.length; rowIndex++) {
+      if (!removedIndexes.contains(partitionIndexes[rowIndex])) {
+        CommittedOffset row = getOffset(rowIndex);
+        kept.addOffset(partitionIndexes[rowIndex], row.offset(), row.leaderEpoch(), row.metadata());
+      }
+    }
+    return kept.build();
   }
 
   CommittedOffset getOffset(int rowIndex) {

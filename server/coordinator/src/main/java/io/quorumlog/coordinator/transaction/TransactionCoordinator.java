@@ -1,0 +1,425 @@
+package io.quorumlog.coordinator.transaction;
+
+import io.quorumlog.coordinator.group.GroupMemory;
+import io.quorumlog.coordinator.state.HeapSizes;
+import io.quorumlog.coordinator.state.Participants;
+import io.quorumlog.coordinator.state.PartitionSet;
+import io.quorumlog.coordinator.state.ProducerIdentity;
+import io.quorumlog.coordinator.state.StoredTransaction;
+import io.quorumlog.coordinator.state.StoredTransaction.Phase;
+import io.quorumlog.coordinator.state.TransactionRecord;
+import io.quorumlog.coordinator.state.TransactionStore;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.TopicImage;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the requests for one offsets partition's transactional ids, within one leader epoch.
+ *
+ * <p>A request that changes an id is answered once its record is committed. Any other answer waits
+ * until the state that it saw is committed, and the followers have confirmed this leader: a deposed
+ * one could report the outcome of an earlier transaction, or fence a valid producer. A request that
+ * has to follow the markers of the last transaction waits for them.
+ */
+public final class TransactionCoordinator {
+  /** Tells the caller to close a connection that the client has replaced. */
+  public static final Errors SUPERSEDED_CONNECTION = Errors.NETWORK_EXCEPTION;
+
+  /** Keeps the record of a transaction below the size limit of a batch. */
+  private static final int MAX_GROUP_COUNT = 100;
+
+  private final TransactionHost host;
+  private final TransactionEnvironment environment;
+  private final Map<String, ActiveTransaction> activeById = new LinkedHashMap<>();
+
+  /** In log order. */
+  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+
+  private record PendingWrite(long endOffset, ActiveTransaction transaction) {}
+
+  /** The answer to a request. With an error, the other components have no meaning. */
+  public record Result(Errors error, ProducerIdentity producer, int transactionNumber) {
+    public static Result ofError(Errors error) {
+      return new Result(error, ProducerIdentity.NONE, 0);
+    }
+
+    static Result ofState(StoredTransaction state) {
+      return new Result(Errors.NONE, state.producer(), state.transactionNumber());
+    }
+  }
+
+  public TransactionCoordinator(TransactionHost host, TransactionEnvironment environment) {
+    this.host = host;
+    this.environment = environment;
+  }
+
+  /** Continues the open transactions of the host's store, which must reflect the whole log. */
+  public void resumeTransactions() {
+    TransactionStore store = host.getStore().getTransactions();
+    store
+        .getStartNanosById()
+        .forEach(
+            (transactionalId, startNanos) -> {
+              var active =
+                  new ActiveTransaction(
+                      this,
+                      environment,
+                      Objects.requireNonNull(store.getTransaction(transactionalId)));
+              activeById.put(transactionalId, active);
+              active.resumeTransaction(startNanos);
+            });
+  }
+
+  /**
+   * Ends the id's open transaction, and gives the producer a new epoch.
+   *
+   * @param claimed the identity of a running instance (KIP-360), or null for a new instance
+   */
+  public void initProducer(
+      String transactionalId,
+      int timeoutMillis,
+      @Nullable ProducerIdentity claimed,
+      Consumer<Result> callback) {
+    var request =
+        new Request(
+            transactionalId,
+            callback,
+            () -> initProducer(transactionalId, timeoutMillis, claimed, callback));
+    StoredTransaction state = findState(transactionalId);
+    boolean isRetry = state != null && claimed != null && claimed.equals(state.previousProducer());
+    if (state == null) {
+      request.startEpoch(null, claimed, timeoutMillis);
+    } else if (claimed != null && !isRetry && !claimed.equals(state.producer())) {
+      request.answer(Result.ofError(Errors.PRODUCER_FENCED));
+    } else if (state.phase() == Phase.PREPARED) {
+      request.waitForChange();
+    } else if (isRetry) {
+      request.answer(Result.ofState(state));
+    } else if (state.phase() != Phase.ONGOING) {
+      request.startEpoch(state, claimed, timeoutMillis);
+    } else if (abortAndFence(state, claimed, _ -> {})) {
+      environment.runtime().countEvent("coordinator.transaction_fenced");
+      request.waitForChange();
+    } else {
+      callback.accept(Result.ofError(Errors.COORDINATOR_NOT_AVAILABLE));
+    }
+  }
+
+  /**
+   * Adds {@code participants} to the producer's transaction, and begins one if there is none. If
+   * {@code claim} does not allow that, it checks that they have been added.
+   *
+   * @param connectionOpenNanos that of a client's request, or 0 for a broker's
+   */
+  public void joinTransaction(
+      TransactionVerifier.Claim claim,
+      Participants participants,
+      long connectionOpenNanos,
+      Consumer<Result> callback) {
+    var request =
+        new Request(
+            claim.transactionalId(),
+            callback,
+            () -> joinTransaction(claim, participants, connectionOpenNanos, callback));
+    StoredTransaction state = findState(claim.transactionalId());
+    Errors error =
+        validateProducer(state, new ProducerIdentity(claim.producerId(), claim.producerEpoch()));
+    if (state == null || error != Errors.NONE) {
+      request.answer(Result.ofError(error));
+      return;
+    }
+    boolean isOngoing = state.phase() == Phase.ONGOING;
+    Participants missing = isOngoing ? participants.subtract(state.participants()) : participants;
+    if (isOngoing && missing.isEmpty()) {
+      request.answer(Result.ofState(state));
+    } else if (!claim.addsParticipant()) {
+      request.answer(Result.ofError(Errors.INVALID_TXN_STATE));
+    } else if (state.phase() == Phase.PREPARED) {
+      request.waitForChange();
+    } else {
+      request.addParticipants(state, missing);
+    }
+    ActiveTransaction active = activeById.get(claim.transactionalId());
+    if (active != null) {
+      active.connectionOpenNanos = Math.max(active.connectionOpenNanos, connectionOpenNanos);
+    }
+  }
+
+  /**
+   * Commits or aborts the producer's transaction, and answers without waiting for the markers.
+   *
+   * @param incrementsEpoch whether the producer continues with a new epoch, as in {@code
+   *     transaction.version=2}. Otherwise only its connection can show that a request is late.
+   */
+  public void endTransaction(
+      String transactionalId,
+      ProducerIdentity producer,
+      boolean isCommit,
+      boolean incrementsEpoch,
+      long connectionOpenNanos,
+      Consumer<Result> callback) {
+    var request =
+        new Request(
+            transactionalId,
+            callback,
+            () ->
+                endTransaction(
+                    transactionalId,
+                    producer,
+                    isCommit,
+                    incrementsEpoch,
+                    connectionOpenNanos,
+                    callback));
+    StoredTransaction state = findState(transactionalId);
+    Errors error = validateProducer(state, producer);
+    ActiveTransaction active = activeById.get(transactionalId);
+    if (state == null || error != Errors.NONE) {
+      // A producer that cannot learn its new epoch from this response must not continue after an
+      // abort.
+      boolean isRetry =
+          state != null
+              && producer.equals(state.previousProducer())
+              && state.hasOutcome(isCommit)
+              && (isCommit || incrementsEpoch);
+      request.answer(state != null && isRetry ? Result.ofState(state) : Result.ofError(error));
+    } else if (state.phase() == Phase.ONGOING) {
+      if (!incrementsEpoch && active != null && connectionOpenNanos < active.connectionOpenNanos) {
+        callback.accept(Result.ofError(SUPERSEDED_CONNECTION));
+      } else {
+        request.prepareOutcome(state, isCommit, incrementsEpoch);
+      }
+    } else if (!incrementsEpoch) {
+      request.answer(
+          state.hasOutcome(isCommit)
+              ? Result.ofState(state)
+              : Result.ofError(Errors.INVALID_TXN_STATE));
+    } else if (isCommit) {
+      request.answer(Result.ofError(Errors.INVALID_TXN_STATE));
+    } else if (state.phase() == Phase.PREPARED) {
+      request.waitForChange();
+    } else {
+      // No participant has been added yet, and the new epoch keeps a delayed request from adding
+      // one.
+      request.prepareOutcome(state, /* isCommit= */ false, /* incrementsEpoch= */ true);
+    }
+  }
+
+  /** Counts {@code elapsedMillis} toward the expiration of the idle ids. */
+  public void ageTransactionalIds(long elapsedMillis) {
+    if (host.getStore().getTransactions().getIdCount() > 0) {
+      host.appendRecord(
+          new TransactionRecord.AgeTransactionalIds(
+              elapsedMillis, environment.idExpiration().toMillis()),
+          _ -> {});
+    }
+  }
+
+  public boolean isWriteApplied(long appliedOffset) {
+    return !pendingWrites.isEmpty() && pendingWrites.getFirst().endOffset() <= appliedOffset;
+  }
+
+  /** Continues the transactions whose records are below {@code appliedOffset}. */
+  public void handleAppliedRecords(long appliedOffset) {
+    while (isWriteApplied(appliedOffset)) {
+      PendingWrite write = pendingWrites.removeFirst();
+      write.transaction().handleAppliedRecord(write.endOffset());
+    }
+  }
+
+  /** Completes every waiting request with {@code error}. The host must be closed. */
+  public void close(Errors error) {
+    pendingWrites.clear();
+    activeById.values().forEach(active -> active.close(error));
+    activeById.clear();
+  }
+
+  boolean isClosed() {
+    return host.isClosed();
+  }
+
+  void releaseTransaction(ActiveTransaction active) {
+    activeById.remove(active.getState().transactionalId(), active);
+  }
+
+  /**
+   * Aborts an ongoing transaction with a new epoch, and returns false if that is not possible now.
+   *
+   * @param successor the identity that may claim the new epoch, if any
+   */
+  boolean abortAndFence(
+      StoredTransaction state, @Nullable ProducerIdentity successor, Consumer<Errors> callback) {
+    ProducerIdentity next = createNextProducer(state);
+    return next != null
+        && writeState(state.prepareOutcome(/* isCommit= */ false, next, successor), callback);
+  }
+
+  /** Returns false, and changes nothing, if the log refuses the record. */
+  boolean writeState(StoredTransaction next, Consumer<Errors> callback) {
+    return writeRecord(new TransactionRecord.SetTransaction(next), next, callback);
+  }
+
+  private boolean writeRecord(
+      TransactionRecord record, StoredTransaction next, Consumer<Errors> callback) {
+    StoredTransaction previous = findState(next.transactionalId());
+    long endOffset = host.appendRecord(record, callback);
+    if (endOffset < 0) {
+      return false;
+    }
+    ActiveTransaction active =
+        activeById.computeIfAbsent(
+            next.transactionalId(),
+            _ -> new ActiveTransaction(this, environment, previous == null ? next : previous));
+    active.handleAppend(next, endOffset, computeGrowthBytes(previous, next));
+    pendingWrites.add(new PendingWrite(endOffset, active));
+    return true;
+  }
+
+  private static long computeGrowthBytes(
+      @Nullable StoredTransaction previous, StoredTransaction next) {
+    return Math.max(
+        0, HeapSizes.estimateTransaction(next) - HeapSizes.estimateTransaction(previous));
+  }
+
+  private @Nullable StoredTransaction findState(String transactionalId) {
+    ActiveTransaction active = activeById.get(transactionalId);
+    return active != null
+        ? active.getState()
+        : host.getStore().getTransactions().getTransaction(transactionalId);
+  }
+
+  /** Returns null if a new producer id is needed, and the broker has none. */
+  private @Nullable ProducerIdentity createNextProducer(@Nullable StoredTransaction state) {
+    if (state != null && !state.producer().isLastUsableEpoch()) {
+      return state.producer().withNextEpoch();
+    }
+    long producerId = environment.producerIds().getAsLong();
+    return producerId < 0 ? null : new ProducerIdentity(producerId, (short) 0);
+  }
+
+  private static Errors validateProducer(
+      @Nullable StoredTransaction state, ProducerIdentity producer) {
+    if (state != null && producer.equals(state.producer())) {
+      return Errors.NONE;
+    }
+    return state != null
+            && (producer.producerId() == state.producer().producerId()
+                || producer.equals(state.previousProducer()))
+        ? Errors.PRODUCER_FENCED
+        : Errors.INVALID_PRODUCER_ID_MAPPING;
+  }
+
+  /** One attempt to decide a request. Exactly one of its methods ends it. */
+  private final class Request {
+    private final String transactionalId;
+    private final Consumer<Result> callback;
+    private final Runnable retry;
+
+    Request(String transactionalId, Consumer<Result> callback, Runnable retry) {
+      this.transactionalId = transactionalId;
+      this.callback = callback;
+      this.retry = retry;
+    }
+
+    /** Answers without a change. */
+    void answer(Result result) {
+      ActiveTransaction active = activeById.get(transactionalId);
+      if (active != null && active.hasPendingWrite()) {
+        waitForChange();
+      } else {
+        host.confirmLeadership(reportAfterSuccess(result));
+      }
+    }
+
+    void waitForChange() {
+      Objects.requireNonNull(activeById.get(transactionalId))
+          .waitForChange(retry, this::reportError);
+    }
+
+    void startEpoch(
+        @Nullable StoredTransaction state, @Nullable ProducerIdentity claimed, int timeoutMillis) {
+      ProducerIdentity producer = createNextProducer(state);
+      if (producer == null) {
+        reportError(Errors.COORDINATOR_NOT_AVAILABLE);
+        return;
+      }
+      var next =
+          StoredTransaction.createEmpty(
+              transactionalId,
+              producer,
+              claimed,
+              timeoutMillis,
+              state == null ? 0 : state.transactionNumber());
+      if (environment
+          .memory()
+          .admitTransactionGrowth(
+              transactionalId, computeGrowthBytes(state, next), state != null)) {
+        writeState(next, reportAfterSuccess(Result.ofState(next)));
+      } else {
+        // Memory returns only when ids expire, so a retry would only hide the cause.
+        reportError(Errors.POLICY_VIOLATION);
+      }
+    }
+
+    void addParticipants(StoredTransaction state, Participants missing) {
+      boolean isOngoing = state.phase() == Phase.ONGOING;
+      StoredTransaction next =
+          isOngoing
+              ? state.addParticipants(missing)
+              : state.beginTransaction(missing, environment.loop().getWallClockMillis());
+      if (!areKnownPartitions(missing.partitions())) {
+        reportError(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      } else if (next.participants().groupIds().size() > MAX_GROUP_COUNT) {
+        reportError(Errors.POLICY_VIOLATION);
+      } else if (!environment
+          .memory()
+          .admitTransactionGrowth(
+              transactionalId, computeGrowthBytes(state, next), /* isStored= */ true)) {
+        reportError(GroupMemory.EXHAUSTED);
+      } else {
+        writeRecord(
+            isOngoing
+                ? new TransactionRecord.AddParticipants(transactionalId, missing)
+                : new TransactionRecord.SetTransaction(next),
+            next,
+            reportAfterSuccess(Result.ofState(next)));
+      }
+    }
+
+    void prepareOutcome(StoredTransaction state, boolean isCommit, boolean incrementsEpoch) {
+      ProducerIdentity producer = incrementsEpoch ? createNextProducer(state) : state.producer();
+      if (producer == null) {
+        reportError(Errors.COORDINATOR_NOT_AVAILABLE);
+        return;
+      }
+      StoredTransaction next =
+          state.prepareOutcome(isCommit, producer, incrementsEpoch ? state.producer() : null);
+      writeState(next, reportAfterSuccess(Result.ofState(next)));
+    }
+
+    /** A marker skips a topic that the coordinator's metadata lacks, taking it for deleted. */
+    private boolean areKnownPartitions(PartitionSet partitions) {
+      ClusterImage image = environment.metadata().getImage();
+      return partitions.indexesByTopic().entrySet().stream()
+          .allMatch(
+              entry -> {
+                TopicImage topic = image.getTopic(entry.getKey());
+                int[] indexes = entry.getValue();
+                return topic != null && indexes[indexes.length - 1] < topic.getPartitionCount();
+              });
+    }
+
+    private Consumer<Errors> reportAfterSuccess(Result result) {
+      return error -> callback.accept(error == Errors.NONE ? result : Result.ofError(error));
+    }
+
+    private void reportError(Errors error) {
+      callback.accept(Result.ofError(error));
+    }
+  }
+}
