@@ -1,5 +1,7 @@
 package io.quorumlog.broker;
 
+import org.apache.kafka.common.protocol.Errors;
+import io.quorumlog.coordinator.transaction.TransactionVerifier.Verification;
 import io.quorumlog.broker.fetch.FetchHandler;
 import io.quorumlog.broker.offsets.DeleteRecordsHandler;
 import io.quorumlog.broker.offsets.EpochEndHandler;
@@ -19,7 +21,10 @@ final class PartitionApis {
       BrokerServices services, ProducerIdHandler producerIds) {
     var worker = new ResponseWorker(services.loop(), "offset-requests");
     return List.of(
-        new ProduceHandler(services).getApiBinding(),
+        new ProduceHandler(
+                services,
+                (_, _, callback) ->
+                    services.loop().execute(() -> callback.accept(new Verification(Errors.INVALID_PRODUCER_ID_MAPPING, 0)))).getApiBinding(),
         producerIds.getApiBinding(),
         new FetchHandler(services).getApiBinding(),
         new ListOffsetsHandler(services, worker).getApiBinding(),

@@ -51,8 +51,8 @@ public enum ClientBehavior {
   }
 
   /** Whether the sequence numbers of a failed request go to the producer's next batches. */
-  public boolean reusesSequences(short producerEpoch) {
-    return this == KAFKAJS && producerEpoch == 0;
+  public boolean reusesSequences(short producerEpoch, boolean isTransactional) {
+    return this == KAFKAJS && (producerEpoch == 0 || isTransactional);
   }
 
   /** Whether the producer repeats all batches of a request if one is refused. */

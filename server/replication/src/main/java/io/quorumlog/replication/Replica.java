@@ -1,5 +1,8 @@
 package io.quorumlog.replication;
 
+import java.util.function.ObjIntConsumer;
+import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.TransactionMarker;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
@@ -84,11 +87,17 @@ public interface Replica {
   void appendBatch(ByteBuf batch, AppendCallback callback);
 
   /**
-   * Ends a transaction as the leader, and reports NONE once its marker is committed. A repeated or
-   * delayed marker has no effect. The callback may run before this method returns.
+   * Ends the producer's open transaction as the leader, and reports {@link Errors#NONE} once that
+   * is committed. A repeated or delayed {@code marker} ends nothing, and has the same result. Every
+   * error is retriable. The callback may run at once.
    */
   default void appendMarker(TransactionMarker marker, Consumer<Errors> callback) {
-    callback.accept(Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT);
+    callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  /** Aborts the producer's open transaction without its coordinator, if there is one. */
+  default void abortTransaction(long producerId, short producerEpoch, Consumer<Errors> callback) {
+    callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
   /**
@@ -155,6 +164,19 @@ public interface Replica {
      * @param batch valid only during the call
      */
     default boolean startComparison(ByteBuf batch, long storedOffset) {
+      return false;
+    }
+
+    /**
+     * Asks the coordinator about a batch that would open a transaction. {@code callback} runs in a
+     * later task, with the batch's error or else the number of the marker that will end it.
+     */
+    default void verifyTransaction(ObjIntConsumer<Errors> callback) {
+      throw new InvariantViolationException("a transactional batch has no verifier");
+    }
+
+    /** Returns whether each transaction of the producer has a new epoch, and starts at sequence 0. */
+    default boolean restartsSequencePerTransaction() {
       return false;
     }
 

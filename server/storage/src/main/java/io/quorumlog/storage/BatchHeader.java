@@ -23,7 +23,19 @@ public final class BatchHeader {
   public static final int RECORD_COUNT = 57;
   public static final int SIZE_BYTES = 61;
 
+  public static final int TRANSACTIONAL_FLAG = 0x10;
+  private static final int CONTROL_FLAG = 0x20;
+
   private BatchHeader() {}
+
+  /** Returns whether the batch is a part of a transaction, or the marker of one. */
+  public static boolean isTransactional(ByteBuf buffer, int batchIndex) {
+    return (buffer.getShort(batchIndex + ATTRIBUTES) & TRANSACTIONAL_FLAG) != 0;
+  }
+
+  public static boolean isControl(ByteBuf buffer, int batchIndex) {
+    return (buffer.getShort(batchIndex + ATTRIBUTES) & CONTROL_FLAG) != 0;
+  }
 
   /** Returns the size of the batch at {@code batchIndex}, header included. */
   public static int getBatchSizeBytes(ByteBuf buffer, int batchIndex) {

@@ -1,5 +1,7 @@
 package io.quorumlog.storage;
 
+import org.jspecify.annotations.Nullable;
+import io.quorumlog.common.TransactionMarker;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.WireTag;
 import java.util.Set;
@@ -177,6 +179,20 @@ public interface PartitionLog extends ReadableLog {
    * Turns {@link #needsSnapshot} into {@link #hasLostProducers}, for a log that must lead as it is.
    */
   void abandonSnapshot();
+
+  @Nullable OpenTransaction findOpenTransaction(long producerId);
+
+  /**
+   * Returns the producer's last marker, if every replica is certain to remember it. An open
+   * transaction keeps the marker before it.
+   */
+  @Nullable TransactionMarker findLastMarker(long producerId);
+
+  /** Returns whether {@link #findLastMarker} may miss a marker, or may have done so before. */
+  boolean mayHaveForgottenMarkers();
+
+  /** Returns whether this log and the store have the memory for another open transaction. */
+  boolean isAcceptingTransactions();
 
   /**
    * Checks the header of a batch from an idempotent producer against that producer's last five

@@ -1,5 +1,6 @@
 package io.quorumlog.storage;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,32 @@ public interface ReadableLog {
    * bound of it.
    */
   long getHighWatermark();
+
+  /**
+   * Returns the last stable offset: every transaction with a batch below it has a committed marker.
+   * It lies between the start offset and the high watermark.
+   */
+  default long getStableOffset() {
+    return getHighWatermark();
+  }
+
+  /**
+   * Returns the aborted transactions that overlap the offsets from {@code fromOffset} to {@code
+   * toOffset}. The result holds for batches that were read at the current tombstone horizon.
+   */
+  default List<AbortedTransaction> listAbortedTransactions(long fromOffset, long toOffset) {
+    return List.of();
+  }
+
+  /** Returns the transactions without a marker as of the end offset, the oldest first. */
+  default List<OpenTransaction> listOpenTransactions() {
+    return List.of();
+  }
+
+  /** Returns for how much running time the oldest of them has been open, or 0. */
+  default long getOpenTransactionAgeMillis() {
+    return 0;
+  }
 
   /** Returns the leader epoch of the last batch, or {@link #NO_EPOCH}. */
   int getLastEpoch();

@@ -30,7 +30,13 @@ final class DiskReads {
   record Target(SessionPartition partition, Replica replica) {}
 
   /** A finished read. {@code records} is null if the range was deleted or found damaged. */
-  record Result(Replica replica, @Nullable LogSlice records) {}
+  record Result(Replica replica, long tombstoneHorizon, @Nullable LogSlice records) {
+    /** A later horizon may have removed aborted transactions that are in the records. */
+    boolean isValidFor(Replica currentReplica) {
+      return replica.equals(currentReplica)
+          && replica.getLog().getTombstoneHorizon() == tombstoneHorizon;
+    }
+  }
 
   private final DiskReadBudget budget;
   private final List<Target> targets;
@@ -124,27 +130,29 @@ final class DiskReads {
     long fetchOffset = target.partition().fetchOffset;
     return (!FetchPass.isFollower(target.replica()) || target.replica().admitFollowerRead())
         && fetchOffset >= log.getStartOffset()
-        && fetchOffset < log.getHighWatermark();
+        && fetchOffset < target.partition().getVisibleEndOffset(log);
   }
 
   private void startRead(Target target, long fromOffset, int maxBytes) {
     ReadableLog log = target.replica().getLog();
     runningReadCount++;
     claimedBytes += maxBytes;
+    long endOffset = target.partition().getVisibleEndOffset(log);
+    long tombstoneHorizon = log.getTombstoneHorizon();
     log.readFromDisk(
         fromOffset,
-        log.getHighWatermark(),
+        endOffset,
         maxBytes,
         records -> {
           runningReadCount--;
           claimedBytes -= maxBytes;
-          if (!closed && records != null && FetchPass.isSkippable(records, log)) {
+          if (!closed && records != null && FetchPass.isSkippable(records, endOffset)) {
             records.release();
             startRead(target, records.getEndOffset(), maxBytes);
             return;
           }
           claimedBytes += records == null ? 0 : records.getSizeBytes();
-          results.put(target.partition().key, new Result(target.replica(), records));
+          results.put(target.partition().key, new Result(target.replica(), tombstoneHorizon, records));
           continueReading();
         });
   }

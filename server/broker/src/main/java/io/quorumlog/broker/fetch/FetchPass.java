@@ -117,10 +117,10 @@ final class FetchPass {
    * Returns whether {@code slice} has only emptied batches, and committed batches follow it. It is
    * not sent, because KafkaJS and Sarama advance their positions only by records.
    */
-  static boolean isSkippable(LogSlice slice, ReadableLog log) {
+  static boolean isSkippable(LogSlice slice, long visibleEndOffset) {
     return slice.getSizeBytes() > 0
         && !slice.hasRecords()
-        && slice.getEndOffset() < log.getHighWatermark();
+        && slice.getEndOffset() < visibleEndOffset;
   }
 
   /**
@@ -226,7 +226,7 @@ final class FetchPass {
       results.add(PartitionResult.ofRedirectToFollower(partition, log, followerId));
       return true;
     }
-    boolean hasRecords = partition.fetchOffset < log.getHighWatermark();
+    boolean hasRecords = partition.fetchOffset < partition.getVisibleEndOffset(log);
     if (hasRecords && postponedPartitions != null) {
       postponedPartitions.add(partition);
       return true;
@@ -338,17 +338,18 @@ final class FetchPass {
       urgent = true;
       return true;
     }
+    long endOffset = partition.getVisibleEndOffset(log);
     LogSlice records =
-        log.readFromMemory(partition.fetchOffset, log.getHighWatermark(), Math.max(1, limitBytes));
-    while (records != null && isSkippable(records, log)) {
+        log.readFromMemory(partition.fetchOffset, endOffset, Math.max(1, limitBytes));
+    while (records != null && isSkippable(records, endOffset)) {
       records =
           log.readFromMemory(
-              records.getEndOffset(), log.getHighWatermark(), Math.max(1, limitBytes));
+              records.getEndOffset(), endOffset, Math.max(1, limitBytes));
     }
     if (records == null) {
       urgent = true;
       DiskReads.Result diskRead = fetch.getLookups().getDiskRead(partition);
-      if (diskRead == null || !diskRead.replica().equals(replica)) {
+      if (diskRead == null || !diskRead.isValidFor(replica)) {
         if (diskTargets == null) {
           diskTargets = new ArrayList<>();
         }
@@ -376,7 +377,7 @@ final class FetchPass {
       urgent = true;
       return true;
     }
-    urgent |= records.getEndOffset() < log.getHighWatermark();
+    urgent |= records.getEndOffset() < endOffset;
     recordBytes += records.getSizeBytes();
     results.add(PartitionResult.ofRecords(partition, log, records));
     return false;

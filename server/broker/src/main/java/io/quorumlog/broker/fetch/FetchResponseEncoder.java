@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.storage.AbortedTransaction;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.ResponseWriter;
 import io.quorumlog.protocol.RequestContext;
@@ -80,12 +81,15 @@ final class FetchResponseEncoder {
   private static void encodePartition(
       ByteBuf output, ResponseWriter writer, short version, PartitionResult result) {
     output.writeInt(result.partition().key.partitionIndex()).writeShort(result.error().code());
-    // Without transactions, the last stable offset is the high watermark.
-    output.writeLong(result.highWatermark()).writeLong(result.highWatermark());
+    output.writeLong(result.highWatermark()).writeLong(result.stableOffset());
     if (version >= FIRST_LOG_START_OFFSET_VERSION) {
       output.writeLong(result.startOffset());
     }
-    writer.writeLength(0); // aborted transactions
+    writer.writeLength(result.abortedTransactions().size());
+    for (AbortedTransaction aborted : result.abortedTransactions()) {
+      output.writeLong(aborted.producerId()).writeLong(aborted.firstOffset());
+      writer.writeNoTaggedFields();
+    }
     if (version >= FIRST_READ_REPLICA_VERSION) {
       output.writeInt(result.readReplicaId());
     }

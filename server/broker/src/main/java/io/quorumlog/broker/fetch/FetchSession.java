@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import org.apache.kafka.common.IsolationLevel;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,6 +39,9 @@ final class FetchSession {
 
   /** The {@code client.rack} in the last request, or an empty string. */
   String clientRack = "";
+
+  /** Whether the last request had the isolation level {@code read_committed}. */
+  boolean readsCommitted;
 
   /** The epoch that the next incremental request must carry. */
   int nextEpoch = 1;
@@ -82,6 +86,7 @@ final class FetchSession {
   void applyRequest(FetchRequestData request) {
     idleSweepCount = 0;
     clientRack = request.rackId();
+    readsCommitted = request.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
     for (FetchTopic topic : request.topics()) {
       for (FetchPartition position : topic.partitions()) {
         PartitionKey key = new PartitionKey(topic.topic(), topic.topicId(), position.partition());

@@ -1,5 +1,7 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.storage.AbortedTransaction;
+import java.util.List;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.protocol.RequestContext;
@@ -19,7 +21,9 @@ record PartitionResult(
     SessionPartition partition,
     Errors error,
     long highWatermark,
+    long stableOffset,
     long startOffset,
+    List<AbortedTransaction> abortedTransactions,
     @Nullable LogSlice records,
     @Nullable EpochEnd divergingEpoch,
     @Nullable LeaderHint leaderHint,
@@ -41,12 +45,12 @@ record PartitionResult(
   }
 
   static PartitionResult ofRedirectToLeader(SessionPartition partition, int leaderId) {
-    return new PartitionResult(partition, Errors.NONE, -1, -1, null, null, null, leaderId);
+    return new PartitionResult(partition, Errors.NONE, -1, -1, -1, List.of(), null, null, null, leaderId);
   }
 
   static PartitionResult ofError(
       SessionPartition partition, Errors error, @Nullable LeaderHint leaderHint) {
-    return new PartitionResult(partition, error, -1, -1, null, null, leaderHint, Replica.NO_BROKER);
+    return new PartitionResult(partition, error, -1, -1, -1, List.of(), null, null, leaderHint, Replica.NO_BROKER);
   }
 
   private static PartitionResult ofLog(
@@ -59,7 +63,9 @@ record PartitionResult(
         partition,
         Errors.NONE,
         log.getHighWatermark(),
+        log.getStableOffset(),
         log.getStartOffset(),
+        partition.listAbortedTransactions(log, records),
         records,
         divergingEpoch,
         null,

@@ -1,5 +1,8 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.AbortedTransaction;
+import java.util.List;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicImage;
@@ -91,6 +94,9 @@ final class SessionPartition implements Replica.Listener {
       replica =
           leaders.findUnconfirmedLeaderWithRecords(
               topic, key.partitionIndex(), currentLeaderEpoch, fetchOffset);
+      if (replica != null && fetchOffset >= getVisibleEndOffset(replica.getLog())) {
+        replica = null;
+      }
     }
     if (replica == null && allowsFollower) {
       replica = leaders.findReadableFollower(topic, key.partitionIndex(), currentLeaderEpoch);
@@ -115,6 +121,18 @@ final class SessionPartition implements Replica.Listener {
       subscription.cancel();
       subscription = null;
     }
+  }
+
+  /** Returns the offset at which the consumer's isolation level ends its reads. */
+  long getVisibleEndOffset(ReadableLog log) {
+    return session.readsCommitted ? log.getStableOffset() : log.getHighWatermark();
+  }
+
+  /** Returns the transactions whose batches in {@code records} the consumer must skip. */
+  List<AbortedTransaction> listAbortedTransactions(ReadableLog log, @Nullable LogSlice records) {
+    return session.readsCommitted && records != null
+        ? log.listAbortedTransactions(fetchOffset, records.getEndOffset())
+        : List.of();
   }
 
   boolean hasUnreportedOffsets(ReadableLog log) {

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.offsets;
 
+import org.apache.kafka.common.IsolationLevel;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -84,12 +85,12 @@ public final class ListOffsetsHandler {
             result::setErrorCode,
             (leader, onComplete) ->
                 findOffset(
-                    tasks, leader, partition.timestamp(), new Answer(result, version, onComplete)));
+                    tasks, leader, partition.timestamp(), request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(), new Answer(result, version, onComplete)));
       }
     }
   }
 
-  private void findOffset(PartitionTasks tasks, Replica leader, long timestamp, Answer answer) {
+  private void findOffset(PartitionTasks tasks, Replica leader, long timestamp, boolean readsCommitted, Answer answer) {
     ReadableLog log = leader.getLog();
     if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
       tasks.runIfLeading(
@@ -112,15 +113,15 @@ public final class ListOffsetsHandler {
                       : error),
           () -> {
             if (timestamp == LATEST_TIMESTAMP) {
-              answer.reportOffset(log.getHighWatermark(), -1, leader.getLeaderEpoch());
+              answer.reportOffset(readsCommitted ? log.getStableOffset() : log.getHighWatermark(), -1, leader.getLeaderEpoch());
             } else {
-              searchLog(log, timestamp, answer);
+              searchLog(log, timestamp, readsCommitted, answer);
             }
           });
     }
   }
 
-  private void searchLog(ReadableLog log, long timestamp, Answer answer) {
+  private void searchLog(ReadableLog log, long timestamp, boolean readsCommitted, Answer answer) {
     if (runningSearchCount >= MAX_RUNNING_SEARCH_COUNT) {
       answer.reportError(Errors.OFFSET_NOT_AVAILABLE);
       return;
@@ -130,6 +131,8 @@ public final class ListOffsetsHandler {
         search -> {
           runningSearchCount--;
           switch (search) {
+            case TimestampSearch.Found found when readsCommitted && found.offset() >= log.getStableOffset() ->
+                answer.reportOffset(-1, -1, ReadableLog.NO_EPOCH);
             case TimestampSearch.Found(long offset, long timestampMillis, int leaderEpoch) ->
                 answer.reportOffset(offset, timestampMillis, leaderEpoch);
             case TimestampSearch.NotFound() -> answer.reportOffset(-1, -1, ReadableLog.NO_EPOCH);

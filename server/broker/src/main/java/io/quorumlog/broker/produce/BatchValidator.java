@@ -34,6 +34,10 @@ final class BatchValidator {
     return batch.getShort(BatchHeader.ATTRIBUTES) & COMPRESSION_MASK;
   }
 
+  static boolean isTransactional(ByteBuffer batch) {
+    return (batch.getShort(BatchHeader.ATTRIBUTES) & BatchHeader.TRANSACTIONAL_FLAG) != 0;
+  }
+
   /** Checks everything but the records, and returns null if that is valid. */
   @Nullable Invalid checkHeader(ByteBuffer batch, short produceVersion) {
     if (batch.limit() > BatchHeader.MAGIC && batch.get(BatchHeader.MAGIC) != MAGIC_V2) {
@@ -54,11 +58,11 @@ final class BatchValidator {
     if (batch.getInt(BatchHeader.CRC) != computeChecksum(batch)) {
       return new Invalid(Errors.CORRUPT_MESSAGE, "the batch does not match its CRC");
     }
-    short attributes = batch.getShort(BatchHeader.ATTRIBUTES);
+    int attributes = batch.getShort(BatchHeader.ATTRIBUTES) & ~BatchHeader.TRANSACTIONAL_FLAG;
     if ((attributes & ~COMPRESSION_MASK) != 0) {
       return createInvalidRecord(
-          "batch has attributes=0x%x, but transactional, control, log append time and delete horizon flags are not accepted"
-              .formatted(attributes));
+          "batch has attributes=0x%x, but control, log append time and delete horizon flags are not accepted"
+              .formatted(batch.getShort(BatchHeader.ATTRIBUTES)));
     }
     if (attributes > CompressionType.ZSTD.id
         || (attributes == CompressionType.ZSTD.id && produceVersion < FIRST_ZSTD_PRODUCE_VERSION)) {
@@ -77,7 +81,7 @@ final class BatchValidator {
     long producerId = batch.getLong(BatchHeader.PRODUCER_ID);
     short producerEpoch = batch.getShort(BatchHeader.PRODUCER_EPOCH);
     int baseSequence = batch.getInt(BatchHeader.BASE_SEQUENCE);
-    if (producerId != -1 && (producerId < 0 || producerEpoch < 0 || baseSequence < 0)) {
+    if ((producerId != -1 || isTransactional(batch)) && (producerId < 0 || producerEpoch < 0 || baseSequence < 0)) {
       return createInvalidRecord(
           "batch has producerId=%d, producerEpoch=%d and baseSequence=%d"
               .formatted(producerId, producerEpoch, baseSequence));

@@ -310,7 +310,7 @@ final class DeferredBatches {
   }
 
   private boolean isStoreAccepting(PartitionAppend append) {
-    return (append.producerId >= 0 && append.baseSequence == 0)
+    return (append.mayStartProducer() && append.baseSequence == 0)
         ? store.isAcceptingNewProducers()
         : store.isAcceptingAppends();
   }

@@ -1,5 +1,9 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.coordinator.transaction.TransactionVerifier;
+import io.quorumlog.common.PartitionId;
+import java.util.function.ObjIntConsumer;
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.LeaderHint;
@@ -15,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One batch of a Produce request, and its outcome. */
 final class PartitionAppend implements Replica.AppendCallback {
+  private static final int FIRST_ABORTABLE_ERROR_VERSION = 11;
+
+  /** Transactional producers use it only with {@code transaction.version=2}. */
+  private static final int FIRST_IMPLICIT_ADD_VERSION = 12;
+
   final PendingProduce request;
 
   /** Empty if {@link #requestedTopicId} is unknown. */
@@ -39,6 +48,7 @@ final class PartitionAppend implements Replica.AppendCallback {
   short producerEpoch;
   int baseSequence;
   int recordCount;
+  boolean isTransactional;
 
   /** The epoch of the leader that the batch has reached, or -1. */
   int leaderEpoch = -1;
@@ -83,10 +93,16 @@ final class PartitionAppend implements Replica.AppendCallback {
     if (batch.limit() < BatchHeader.SIZE_BYTES) {
       return;
     }
+    isTransactional = BatchValidator.isTransactional(batch);
     recordCount = batch.getInt(BatchHeader.RECORD_COUNT);
     producerId = batch.getLong(BatchHeader.PRODUCER_ID);
     producerEpoch = batch.getShort(BatchHeader.PRODUCER_EPOCH);
     baseSequence = batch.getInt(BatchHeader.BASE_SEQUENCE);
+  }
+
+  /** A transactional producer may restart its sequence in each transaction, with a new epoch. */
+  boolean mayStartProducer() {
+    return producerId >= 0 && (!isTransactional || producerEpoch == 0);
   }
 
   /** Passes {@code batch} to {@code leader}. It is fully validated, or has a pending refusal. */
@@ -157,6 +173,31 @@ final class PartitionAppend implements Replica.AppendCallback {
   }
 
   @Override
+  public void verifyTransaction(ObjIntConsumer<Errors> callback) {
+    var claim =
+        new TransactionVerifier.Claim(
+            Objects.requireNonNull(request.transactionalId),
+            producerId,
+            producerEpoch,
+            /* addsParticipant= */ restartsSequencePerTransaction());
+    request.transactionVerifier.verifyPartition(
+        claim,
+        new PartitionId(Objects.requireNonNull(topicId), partitionIndex),
+        verification ->
+            callback.accept(
+                // Producers do not retry the coordinators' errors in a Produce response.
+                verification.error() == Errors.COORDINATOR_NOT_AVAILABLE
+                    ? Errors.NOT_ENOUGH_REPLICAS
+                    : verification.error(),
+                verification.transactionNumber()));
+  }
+
+  @Override
+  public boolean restartsSequencePerTransaction() {
+    return isTransactional && request.context.getApiVersion() >= FIRST_IMPLICIT_ADD_VERSION;
+  }
+
+  @Override
   public boolean startComparison(ByteBuf batch, long storedOffset) {
     return comparison != null && comparison.startComparison(batch, storedOffset);
   }
@@ -171,8 +212,21 @@ final class PartitionAppend implements Replica.AppendCallback {
     if (pendingRefusal != null && error == pendingRefusal.cause().error()) {
       errorMessage = pendingRefusal.cause().message();
       recordErrors = pendingRefusal.recordErrors();
+    } else if (error == Errors.POLICY_VIOLATION) {
+      errorMessage =
+          "the leader has no memory for another transaction: end open ones, delete old records or enlarge its heap";
+    } else if (error == Errors.INVALID_TXN_STATE) {
+      errorMessage =
+          "the batch is not a part of the ongoing transaction of producerId=%d".formatted(producerId);
     }
-    this.error = request.sequenceGaps.translateError(this, error);
+    this.error =
+        request.sequenceGaps.translateError(
+            this,
+            error == Errors.INVALID_TXN_STATE
+                    && isTransactional
+                    && request.context.getApiVersion() >= FIRST_ABORTABLE_ERROR_VERSION
+                ? Errors.TRANSACTION_ABORTABLE
+                : error);
     if (error == Errors.NONE) {
       this.baseOffset = baseOffset;
       logAppendTimeMillis = usesLogAppendTime ? maxTimestampMillis : -1;

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.Deadlines;
@@ -28,7 +29,9 @@ final class PendingProduce extends Deadlines.Entry {
 
   final SequenceGaps sequenceGaps;
   final FinalRefusals finalRefusals;
+  final TransactionVerifier transactionVerifier;
   final RequestContext context;
+  final @Nullable String transactionalId;
 
   /** Gets all appends if the request times out. It is set once a batch is deferred. */
   @Nullable Consumer<List<PartitionAppend>> timeoutListener;
@@ -60,6 +63,8 @@ final class PendingProduce extends Deadlines.Entry {
 
   PendingProduce(
       RequestContext context,
+      @Nullable String transactionalId,
+      TransactionVerifier transactionVerifier,
       LeaderLookup leaders,
       SequenceGaps sequenceGaps,
       FinalRefusals finalRefusals,
@@ -70,6 +75,8 @@ final class PendingProduce extends Deadlines.Entry {
     this.sequenceGaps = sequenceGaps;
     this.finalRefusals = finalRefusals;
     this.context = context;
+    this.transactionalId = transactionalId;
+    this.transactionVerifier = transactionVerifier;
     this.leaders = leaders;
     this.refusalLog = refusalLog;
     this.slices = slices;

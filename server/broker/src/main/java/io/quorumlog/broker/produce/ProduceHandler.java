@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.produce.Validation.Invalid;
 import io.quorumlog.broker.produce.Validation.Valid;
@@ -73,6 +74,7 @@ public final class ProduceHandler {
   private final Deadlines deadlines;
   private final SequenceGaps sequenceGaps;
   private final FinalRefusals finalRefusals = new FinalRefusals();
+  private final TransactionVerifier transactionVerifier;
   private final TopicRules topicRules;
   private final ProducerIdLimit producerIdLimit;
   private final DeferredBatches deferredBatches;
@@ -90,7 +92,8 @@ public final class ProduceHandler {
    */
   private int loadedCodecMask;
 
-  public ProduceHandler(BrokerServices services) {
+  public ProduceHandler(BrokerServices services, TransactionVerifier transactionVerifier) {
+ this.transactionVerifier = transactionVerifier;
     replicas = services.replicas();
     loop = services.loop();
     slices = new SliceScheduler(loop);
@@ -163,6 +166,8 @@ public final class ProduceHandler {
     PendingProduce pending =
         new PendingProduce(
             context,
+            request.transactionalId(),
+            transactionVerifier,
             leaders,
             sequenceGaps,
             finalRefusals,
@@ -267,10 +272,11 @@ public final class ProduceHandler {
       return new Invalid(
           Errors.INVALID_REQUIRED_ACKS, "acks=%d is not -1, 0 or 1".formatted(request.acks()));
     }
-    if (request.transactionalId() != null) {
+    if (request.transactionalId() != null
+        && !access.isAllowedOnTransactionalId(AclOperation.WRITE, request.transactionalId())) {
       return new Invalid(
           Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
-          "transactions are not supported: unset transactional.id");
+          "no ACL allows writing with this transactional.id");
     }
     if (!access.isAllowedOnTopic(AclOperation.WRITE, topicName)) {
       return new Invalid(Errors.TOPIC_AUTHORIZATION_FAILED, "no ACL allows writing to this topic");
@@ -292,6 +298,12 @@ public final class ProduceHandler {
       Invalid headerDefect = validator.checkHeader(batch, version);
       if (headerDefect != null) {
         append.refuseBatch(headerDefect.error(), headerDefect.message());
+        return;
+      }
+      if (append.isTransactional && append.request.transactionalId == null) {
+        append.refuseBatch(
+            Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED,
+            "the batch is transactional, but the request has no transactional id");
         return;
       }
     }

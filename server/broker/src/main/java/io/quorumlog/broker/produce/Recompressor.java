@@ -53,9 +53,9 @@ final class Recompressor {
     if (converted.limit() > maxBytes) {
       return null;
     }
-    // A valid batch has no attribute other than its codec.
+    // A valid batch has no attribute other than its codec and the transactional flag.
     converted
-        .putShort(BatchHeader.ATTRIBUTES, getCodec(target).id)
+        .putShort(BatchHeader.ATTRIBUTES, (short) (getCodec(target).id | (batch.getShort(BatchHeader.ATTRIBUTES) & BatchHeader.TRANSACTIONAL_FLAG)))
         .putInt(BatchHeader.LENGTH, converted.limit() - BatchHeader.LEADER_EPOCH);
     return converted.putInt(
         BatchHeader.CRC, BatchHeader.computeChecksum(Unpooled.wrappedBuffer(converted), 0));

@@ -97,7 +97,7 @@ public final class BrokerReporter implements ConnectionHandler {
       Replica replica = broker.getReplicas().getReplica(partitionId);
       if (replica != null && replica.isLeader() && replica.isHighWatermarkCurrent()) {
         ReadableLog log = replica.getLog();
-        partitions.add(new LedPartition(partitionId, log.getStartOffset(), log.getHighWatermark()));
+        partitions.add(new LedPartition(partitionId, log.getStartOffset(), log.getStableOffset()));
         if (offsetsTopic != null && offsetsTopic.getId().equals(partitionId.topicId())) {
           startOffsetsPartition(partitionId.partitionIndex(), completedIndexes);
         }

@@ -84,6 +84,7 @@ public sealed interface ControlMessage {
    * @param matchOffset up to where a common leader epoch proves that the logs are equal, or 0
    * @param snapshotOffset that of the state snapshot which precedes the batches, or {@link
    *     #NO_SNAPSHOT}
+   * @param snapshotLevel the feature level of the store that the snapshot comes from, or 0
    */
   @WireTag(4)
   record Start(
@@ -93,7 +94,7 @@ public sealed interface ControlMessage {
       long caughtUpOffset,
       long startOffset,
       long matchOffset,
-      long snapshotOffset)
+      long snapshotOffset, int snapshotLevel)
       implements ControlMessage {
     public static final long NO_SNAPSHOT = -1;
 
@@ -104,11 +105,11 @@ public sealed interface ControlMessage {
         long caughtUpOffset,
         long startOffset,
         long matchOffset) {
-      this(sessionId, offset, prefix, caughtUpOffset, startOffset, matchOffset, NO_SNAPSHOT);
+      this(sessionId, offset, prefix, caughtUpOffset, startOffset, matchOffset, NO_SNAPSHOT, 0);
     }
 
     /** The follower has not caught up while its state is ahead of its log. */
-    public Start withSnapshot(long newSnapshotOffset) {
+    public Start withSnapshot(long newSnapshotOffset, int featureLevel) {
       return new Start(
           sessionId,
           offset,
@@ -116,7 +117,7 @@ public sealed interface ControlMessage {
           Math.max(caughtUpOffset, newSnapshotOffset),
           startOffset,
           matchOffset,
-          newSnapshotOffset);
+          newSnapshotOffset, featureLevel);
     }
   }
 

@@ -20,7 +20,7 @@ import io.quorumlog.replication.isr.IsrProposer;
 import io.quorumlog.replication.isr.LeadershipConfirmations;
 import io.quorumlog.replication.link.FencingDialer;
 import io.quorumlog.replication.link.Peers;
-import io.quorumlog.replication.partition.DiskSequenceChecks;
+import io.quorumlog.replication.partition.HeldBatches;
 import io.quorumlog.replication.partition.DivergedRecords;
 import io.quorumlog.replication.partition.LocalSyncQueue;
 import io.quorumlog.replication.partition.PartitionReplica;
@@ -121,7 +121,8 @@ public final class ReplicaManager implements Replicas {
             new IsrProposer(environment, peers),
             confirmations,
             new DivergedRecords(runtime, loop, metadata),
-            new DiskSequenceChecks(runtime.getMemoryBudget()),
+            new HeldBatches(runtime.getMemoryBudget()),
+ () -> getAppendTimeMillis(loop.getWallClockMillis()),
             repairBudgets,
             new TakeoverLog(loop),
             isolation::mayBeOutdated,

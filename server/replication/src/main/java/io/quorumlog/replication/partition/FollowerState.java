@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -87,6 +88,7 @@ final class FollowerState implements ReceiveSession {
     boolean hasSnapshot = start.snapshotOffset() != ControlMessage.Start.NO_SNAPSHOT;
     if (started
         || offset < 0
+        || start.snapshotLevel() > FeatureLevels.LATEST
         || offset > start.caughtUpOffset()
         || (hasSnapshot
             && (start.snapshotOffset() < offset || start.snapshotOffset() > start.caughtUpOffset()))
@@ -152,6 +154,8 @@ final class FollowerState implements ReceiveSession {
     isReceivingSnapshot =
         hasSnapshot && (log.needsSnapshot() || log.getEndOffset() < start.snapshotOffset());
     if (isReceivingSnapshot) {
+      // A lower level would drop the snapshot's transactions.
+      environment.store().raiseFeatureLevel(start.snapshotLevel());
       log.startSnapshot(start.snapshotOffset());
     } else if (log.needsSnapshot()) {
       // The position of the next session requests it.

@@ -1,5 +1,9 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.storage.OpenTransaction;
+import io.quorumlog.storage.MarkerBatch;
+import io.quorumlog.common.TransactionMarker;
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -48,6 +52,9 @@ public final class LeaderState implements PartitionLeader {
   private final WaitingRequests waiting = new WaitingRequests();
   private List<FollowerProgress> followers = List.of();
   private Mode mode = Mode.INCOMPLETE;
+
+  /** Null until a batch or marker needs it. */
+  private @Nullable LeaderTransactions transactions;
 
   /** Whether an electable replica has yet to acknowledge anything in this epoch. */
   private boolean isReconciling;
@@ -110,6 +117,9 @@ public final class LeaderState implements PartitionLeader {
       isReconciling = true;
       services.takeovers().recordStart();
       log.setCaughtUpEpoch(leaderEpoch);
+      log.listOpenTransactions().stream()
+          .filter(OpenTransaction::isAborted)
+          .forEach(open -> writeMarker(open.createForcedAbort(), _ -> {}));
       services.localSyncs().trackMutation(this);
     }
     updateFollowers();
@@ -141,6 +151,10 @@ public final class LeaderState implements PartitionLeader {
       replicateMutation();
     }
   }
+
+  int getStoredFeatureLevel() {
+ return environment.store().getFeatureLevel();
+}
 
   long getCommittedStartOffset() {
     return committedStartOffset;
@@ -286,8 +300,81 @@ public final class LeaderState implements PartitionLeader {
         Batches.checkSequence(log, batch, callback.getDifferentBatchOffsets()), batch, callback);
   }
 
+  /** See {@link Replica#appendMarker}. */
+  void appendMarker(TransactionMarker marker, Consumer<Errors> callback) {
+    getTransactions().recordMarker(marker);
+    Errors admissionError = checkAdmission();
+    if (admissionError != Errors.NONE) {
+      callback.accept(admissionError);
+    } else if (getTransactions().isObsolete(marker)) {
+      environment.runtime().countEvent("replication.obsolete_marker");
+      waitForCommit(0, log.getEndOffset(), 0, (error, _, _) -> callback.accept(error));
+    } else {
+      writeMarker(marker, callback);
+    }
+  }
+
+  /** See {@link Replica#abortTransaction}. */
+  void abortTransaction(long producerId, short producerEpoch, Consumer<Errors> callback) {
+    OpenTransaction open = log.findOpenTransaction(producerId);
+    Errors admissionError = checkAdmission();
+    if (admissionError != Errors.NONE) {
+      callback.accept(admissionError);
+    } else if (open == null) {
+      // The marker of an earlier attempt may still be uncommitted.
+      waitForCommit(0, log.getEndOffset(), 0, (error, _, _) -> callback.accept(error));
+    } else if (open.producerEpoch() != producerEpoch) {
+      confirmError(Errors.INVALID_PRODUCER_EPOCH, callback);
+    } else {
+      LOG.warn("An operator aborts {} in partition {}", open, getPartitionId());
+      writeMarker(open.createForcedAbort(), callback);
+    }
+  }
+
+  void writeMarker(TransactionMarker marker, Consumer<Errors> callback) {
+    writeBatch(
+        MarkerBatch.encodeMarker(marker, services.appendClock().getAsLong()),
+        (error, _, _) -> callback.accept(error));
+  }
+
+  private LeaderTransactions getTransactions() {
+    if (transactions == null) {
+      transactions = new LeaderTransactions(services, this);
+    }
+    return transactions;
+  }
+
+  /** Returns whether the rules of {@link LeaderTransactions} concern {@code batch}. */
+  private boolean involvesTransaction(ByteBuf batch) {
+    return BatchHeader.isTransactional(batch, batch.readerIndex()) || hasOpenTransaction(batch);
+  }
+
+  private boolean hasOpenTransaction(ByteBuf batch) {
+    return log.findOpenTransaction(batch.getLong(batch.readerIndex() + BatchHeader.PRODUCER_ID))
+        != null;
+  }
+
+  /** A producer's later batches take the same path until the first is appended, in their order. */
+  private void checkSequenceOnDisk(ByteBuf batch, Replica.AppendCallback callback) {
+    ByteBuf copy = services.heldBatches().holdBatch(batch);
+    if (copy == null) {
+      WaitingRequests.failAppend(callback, Errors.REQUEST_TIMED_OUT);
+      return;
+    }
+    log.checkSequenceOnDisk(
+        copy.getLong(BatchHeader.PRODUCER_ID),
+        copy.getShort(BatchHeader.PRODUCER_EPOCH),
+        copy.getInt(BatchHeader.BASE_SEQUENCE),
+        BatchHeader.getLastSequence(copy, 0),
+        callback.getDifferentBatchOffsets(),
+        check -> {
+          services.heldBatches().releaseBatch(copy);
+          resumeAppend(check, copy, callback);
+        });
+  }
+
   /** Continues an append whose producer was not in memory. It has been admitted before. */
-  public void resumeAppend(
+  private void resumeAppend(
       PartitionLog.SequenceCheck check, ByteBuf batch, Replica.AppendCallback callback) {
     if (!isServing()) {
       WaitingRequests.failAppend(callback, Errors.NOT_LEADER_OR_FOLLOWER);
@@ -300,23 +387,24 @@ public final class LeaderState implements PartitionLeader {
 
   private void applySequenceCheck(
       PartitionLog.SequenceCheck check, ByteBuf batch, Replica.AppendCallback callback) {
+    if (involvesTransaction(batch) && getTransactions().interceptBatch(batch, callback)) {
+      return;
+    }
     switch (check) {
       case PartitionLog.SequenceCheck _
           when callback.getNewBatchError() != Errors.NONE && !mayBeDuplicate(check) ->
           confirmError(
               callback.getNewBatchError(), error -> WaitingRequests.failAppend(callback, error));
       case PartitionLog.SequenceCheck.NotInMemory _ ->
-          services.diskSequenceChecks().checkBatch(this, batch, callback);
+          checkSequenceOnDisk(batch, callback);
       case PartitionLog.SequenceCheck.Accepted _ -> appendNewBatch(batch, callback);
       case PartitionLog.SequenceCheck.Duplicate original -> {
         if (callback.startComparison(batch, original.baseOffset())) {
           return;
         }
         environment.runtime().countEvent("replication.duplicate_batch");
-        waiting.addAppend(
+        waitForCommit(
             original.baseOffset(), original.endOffset(), original.maxTimestampMillis(), callback);
-        followers.forEach(FollowerProgress::handleDemand);
-        advanceHighWatermark();
       }
       case PartitionLog.SequenceCheck.OldDuplicate _ -> {
         // Clients take this as a success without an offset. Java would retry OUT_OF_ORDER for ever.
@@ -332,16 +420,26 @@ public final class LeaderState implements PartitionLeader {
       // The sequence may continue from expired state or from a deleted topic of this name. Or
       // the batch has overtaken the producer's first one, which it would lock out (KAFKA-15591).
       case PartitionLog.SequenceCheck.UnknownProducer _ -> {
-        if (callback.isOldestPendingBatch()) {
+        if (!callback.isOldestPendingBatch()) {
+          WaitingRequests.failAppend(callback, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        } else if (callback.restartsSequencePerTransaction() || hasOpenTransaction(batch)) {
+          // The missing batches belong to this transaction, which must not commit without them.
+          applySequenceCheck(new PartitionLog.SequenceCheck.OutOfOrder(), batch, callback);
+        } else {
           environment.runtime().countEvent("replication.producer_sequence_resumed");
           appendNewBatch(batch, callback);
-        } else {
-          WaitingRequests.failAppend(callback, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
         }
       }
       case PartitionLog.SequenceCheck.StaleEpoch _ ->
           WaitingRequests.failAppend(callback, Errors.INVALID_PRODUCER_EPOCH);
     }
+  }
+
+  private void waitForCommit(
+      long baseOffset, long endOffset, long maxTimestampMillis, Replica.AppendCallback callback) {
+    waiting.addAppend(baseOffset, endOffset, maxTimestampMillis, callback);
+    followers.forEach(FollowerProgress::handleDemand);
+    advanceHighWatermark();
   }
 
   private static boolean mayBeDuplicate(PartitionLog.SequenceCheck check) {
@@ -476,6 +574,9 @@ public final class LeaderState implements PartitionLeader {
       followers.forEach(FollowerProgress::close);
       waiting.failRequests(Errors.NOT_LEADER_OR_FOLLOWER);
       services.confirmations().completeRequests(this);
+      if (transactions != null) {
+        transactions.close();
+      }
     }
   }
 
@@ -500,6 +601,12 @@ public final class LeaderState implements PartitionLeader {
   }
 
   private void appendNewBatch(ByteBuf batch, Replica.AppendCallback callback) {
+    if (!involvesTransaction(batch) || getTransactions().admitBatch(batch, callback)) {
+      writeBatch(batch, callback);
+    }
+  }
+
+  private void writeBatch(ByteBuf batch, Replica.AppendCallback callback) {
     int batchIndex = batch.readerIndex();
     long baseOffset = log.getEndOffset();
     batch.setLong(batchIndex + BatchHeader.BASE_OFFSET, baseOffset);

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.common.TransactionMarker;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -164,6 +165,19 @@ public final class PartitionReplica implements Replica {
   }
 
   @Override
+  public void appendMarker(TransactionMarker marker, Consumer<Errors> callback) {
+    mutateAsLeader("marker", serving -> serving.appendMarker(marker, callback), callback);
+  }
+
+  @Override
+  public void abortTransaction(long producerId, short producerEpoch, Consumer<Errors> callback) {
+    mutateAsLeader(
+        "forced abort",
+        serving -> serving.abortTransaction(producerId, producerEpoch, callback),
+        callback);
+  }
+
+  @Override
   public void confirmLeadership(Consumer<Boolean> callback) {
     confirmLeaderEpoch(confirmed -> callback.accept(confirmed && isHighWatermarkCurrent()));
   }
@@ -179,11 +193,19 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public void deleteRecordsBefore(long startOffset, Consumer<Errors> callback) {
+    mutateAsLeader(
+        "deletion before startOffset=" + startOffset,
+        serving -> serving.deleteRecordsBefore(startOffset, callback),
+        callback);
+  }
+
+  private void mutateAsLeader(
+      String description, Consumer<LeaderState> mutation, Consumer<Errors> callback) {
     if (leader != null && leader.isServing()) {
       try {
-        leader.deleteRecordsBefore(startOffset, callback);
+        mutation.accept(leader);
       } catch (RuntimeException e) {
-        throw createMutationFailure("deletion before startOffset=" + startOffset, e);
+        throw createMutationFailure(description, e);
       }
     } else {
       callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);

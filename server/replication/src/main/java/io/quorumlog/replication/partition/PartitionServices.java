@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import java.util.function.LongSupplier;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.catchup.CatchUpService;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 /**
  * The broker-wide components through which each replica batches its work with that of the others.
  *
+ * @param appendClock returns the timestamp of a marker
  * @param mayBeOutdated whether the controllers may have changed a partition without this broker
  *     learning of it
  * @param roleListener runs whenever the published role of a replica changes
@@ -27,7 +29,8 @@ public record PartitionServices(
     IsrProposer proposer,
     LeadershipConfirmations confirmations,
     DivergedRecords divergedRecords,
-    DiskSequenceChecks diskSequenceChecks,
+    HeldBatches heldBatches,
+ LongSupplier appendClock,
     RepairBudgets repairBudgets,
     TakeoverLog takeovers,
     Predicate<PartitionId> mayBeOutdated,

@@ -453,7 +453,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     if (reopenIfBehindLogStart()) {
       return false;
     }
-    sendStart(start.withSnapshot(offset));
+    sendStart(start.withSnapshot(offset, leader.getStoredFeatureLevel()));
     return true;
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.cleaner;
 
+import io.quorumlog.storage.MarkerBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>No record of a compacted extent supersedes another one of a compacted extent. The compacted
  * extents after a patch therefore add no keys, but are all searched for those of the patch.
+ *
+ * <p>It ends at the stable offset. Aborted records supersede nothing and are removed. An abort
+ * marker is their tombstone, and no reader needs a commit marker.
  *
  * <p>In an unreadable log the copy starts after the damage, and keeps each key's last tombstone.
  */
@@ -223,9 +227,10 @@ final class LogCompaction {
     }
     TombstoneState previous = log.tombstones;
     if (replacedOffset < Math.max(targetOffset, minMappedOffset)) {
+      // The input after replacedOffset stays, with its tombstones and what they have deleted.
       log.tombstones =
           new TombstoneState(
-              removedTombstoneOffset, previous.pendingOffset(), previous.pendingMillis());
+              Math.max(previous.removedOffset(), Math.min(removedTombstoneOffset, replacedOffset)), previous.pendingOffset(), previous.pendingMillis());
       return;
     }
     // The minimum corrects a time that came from a clock which was ahead.
@@ -298,8 +303,14 @@ final class LogCompaction {
   private void mapBatch(ByteBuf batch, KeyOffsetMap keys) throws IOException {
     long endOffset = BatchHeader.getEndOffset(batch, 0);
     boolean addsKeys = mappedOffset < targetOffset && !isBatchClean(endOffset);
+    if (addsKeys && endOffset > Math.max(log.getStableOffset(), minMappedOffset)) {
+      // The stable offset lies in an offset gap.
+      targetOffset = mappedOffset;
+      return;
+    }
     ObjLongConsumer<ByteBuffer> mapper = addsKeys ? keys::putOffset : keys::replaceOffset;
-    new BatchRecords(batch)
+    if (!BatchHeader.isControl(batch, 0) && !isAborted(batch)) {
+      new BatchRecords(batch)
         .visitRecords(
             entry -> {
               // A record below the start offset supersedes none that a reader can see.
@@ -308,12 +319,21 @@ final class LogCompaction {
                 mapper.accept(entry.key(), entry.offset());
               }
             });
+    }
     mappedOffset = endOffset;
     // The requested targetOffset may lie inside a batch or an offset gap. Copying needs a batch
     // end.
     if (addsKeys && (mappedOffset > targetOffset || isKeyMapFull(keys))) {
       targetOffset = mappedOffset;
     }
+  }
+
+  private boolean isAborted(ByteBuf batch) {
+    long endOffset = BatchHeader.getEndOffset(batch, 0);
+    long producerId = batch.getLong(BatchHeader.PRODUCER_ID);
+    return BatchHeader.isTransactional(batch, 0)
+        && log.listAbortedTransactions(endOffset - 1, endOffset).stream()
+            .anyMatch(aborted -> aborted.producerId() == producerId);
   }
 
   private boolean isBatchClean(long endOffset) {
@@ -330,11 +350,16 @@ final class LogCompaction {
   }
 
   private void copyBatch(ByteBuf batch, KeyOffsetMap keys, Output output) throws IOException {
+    if (MarkerBatch.isMarker(batch, 0)) {
+      copyMarker(batch, output);
+      return;
+    }
     long previousRemovedOffset = removedTombstoneOffset;
+    boolean isAborted = isAborted(batch);
     ByteBuf filtered =
         new BatchRecords(batch)
             .filterRecords(
-                entry -> retainRecord(entry, keys),
+                entry -> !isAborted && retainRecord(entry, keys),
                 new RecordEncoder(context.runtime().getMemoryBudget()));
     if (filtered == null) {
       // Skipping the batch would let its superseded records outlive their tombstones.
@@ -354,6 +379,26 @@ final class LogCompaction {
       }
       recentBatches.writeFirstSequence(filtered);
     }
+    writeBatch(filtered, output);
+  }
+
+  private void copyMarker(ByteBuf batch, Output output) throws IOException {
+    copiedOffset = BatchHeader.getEndOffset(batch, 0);
+    boolean isTombstone = isAborted(batch);
+    if (isTombstone && copiedOffset > expiredOffset) {
+      hasRetainedTombstones = true;
+      writeBatch(batch, output);
+      return;
+    }
+    if (isTombstone) {
+      removedTombstoneOffset = Math.max(removedTombstoneOffset, copiedOffset);
+    }
+    if (endsRangeOrEpoch(batch)) {
+      writeBatch(batch, output);
+    }
+  }
+
+  private void writeBatch(ByteBuf filtered, Output output) throws IOException {
     int rangeNumber = output.writeBatch(partitionId, filtered);
     long startOffset =
         extents.isEmpty() ? Math.max(log.startOffset, firstOffset) : extents.getLast().endOffset();
@@ -391,8 +436,11 @@ final class LogCompaction {
    * the producer state. A reader needs a batch to reach the end of the compacted range.
    */
   private boolean isHeaderNeeded(ByteBuf batch) throws IOException {
+    return endsRangeOrEpoch(batch) || recentBatches.containsBatch(batch);
+  }
+
+  private boolean endsRangeOrEpoch(ByteBuf batch) {
     return copiedOffset == targetOffset
-        || log.epochs.findEpochOfOffset(copiedOffset) != batch.getInt(BatchHeader.LEADER_EPOCH)
-        || recentBatches.containsBatch(batch);
+        || log.epochs.findEpochOfOffset(copiedOffset) != batch.getInt(BatchHeader.LEADER_EPOCH);
   }
 }

@@ -70,7 +70,8 @@ record CheckpointV4(
           tombstones,
           inheritedHorizon,
           /* lastGapEndOffset= */ 0,
-          /* snapshot= */ null);
+          /* snapshot= */ null,
+ /* transactions= */ null);
     }
   }
 

@@ -68,7 +68,8 @@ record CheckpointV5(
           tombstones,
           inheritedHorizon,
           /* lastGapEndOffset= */ 0,
-          /* snapshot= */ null);
+          /* snapshot= */ null,
+ /* transactions= */ null);
     }
   }
 

@@ -35,13 +35,15 @@ final class SnapshotInstaller {
 
   boolean needsSnapshotBefore(ByteBuf batches) {
     long endOffset = state.endOffset;
+    boolean hasTransactions = false;
     for (int index = batches.readerIndex();
         index < batches.writerIndex();
         index += BatchHeader.getBatchSizeBytes(batches, index)) {
       if (batches.getLong(index + BatchHeader.BASE_OFFSET)
           > Math.max(endOffset, state.snapshot.offset())) {
-        return storesSnapshots();
+        return hasTransactions || storesSnapshots();
       }
+      hasTransactions |= BatchHeader.isTransactional(batches, index);
       endOffset = BatchHeader.getEndOffset(batches, index);
     }
     return false;

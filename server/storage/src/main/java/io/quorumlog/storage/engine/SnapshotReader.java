@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import java.util.stream.Gatherers;
+import io.quorumlog.storage.state.TransactionTable;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.producer.ProducerScan;
@@ -44,9 +46,15 @@ final class SnapshotReader implements StateSnapshot {
     this.lossHandler = producers.createLossHandler();
     this.hasLostProducers = state.hasLostProducers();
     captureProducers();
+    TransactionTable.Stored transactions = state.copyTransactionsAt(offset);
+    transactions.aborted().stream()
+        .gather(Gatherers.windowFixed(SnapshotChunk.Aborted.MAX_TRANSACTION_COUNT))
+        .forEach(window -> memoryChunks.add(new SnapshotChunk.Aborted(window)));
     memoryChunks.add(
         new SnapshotChunk.End(
-            state.epochs.listEpochsBefore(state.startOffset), state.getCompleteProducersOffset()));
+            state.epochs.listEpochsBefore(state.startOffset), state.getCompleteProducersOffset(),
+            transactions.open().stream().map(open -> open.withOpenMillis(open.openMillis() - nowMillis)).toList(),
+            transactions.markers()));
   }
 
   @Override

@@ -60,6 +60,7 @@ public final class WalLogStore implements LogStore {
   private final ColdReader coldReader;
   private final CheckpointSegments checkpointSegments;
   private final ProducerMemory producerMemory;
+  private final TransactionMemory transactionMemory;
   private final ProducerLookup producerLookup;
   private final Checkpointer checkpointer;
   private final DiskSpaceMonitor diskSpace;
@@ -113,6 +114,7 @@ public final class WalLogStore implements LogStore {
             runtime.getMemoryBudget());
     this.producerMemory =
         new ProducerMemory(ProducerLimits.derive(settings, runtime.getMemoryBudget()), clock);
+    this.transactionMemory = new TransactionMemory(runtime.getMemoryBudget());
     this.producerLookup =
         new ProducerLookup(
             runtime,
@@ -366,6 +368,10 @@ public final class WalLogStore implements LogStore {
   ProducerMemory getProducerMemory() {
     return producerMemory;
   }
+
+  TransactionMemory getTransactionMemory() {
+ return transactionMemory;
+}
 
   ProducerLookup getProducerLookup() {
     return producerLookup;

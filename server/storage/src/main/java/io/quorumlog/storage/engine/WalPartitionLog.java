@@ -1,5 +1,9 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.storage.OpenTransaction;
+import io.quorumlog.storage.AbortedTransaction;
+import io.quorumlog.common.TransactionMarker;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -58,6 +62,9 @@ final class WalPartitionLog implements PartitionLog {
 
   private long loggedHighWatermark;
 
+  /** What this log has added to the store's {@link TransactionMemory}. */
+  private long transactionBytes;
+
   /** Whether the store will call {@link #appendHighWatermark}. */
   private boolean isHighWatermarkPending;
 
@@ -87,6 +94,7 @@ final class WalPartitionLog implements PartitionLog {
     this.isStored = recoveredState != null;
     this.resetPosition = wal.getAppendedPosition();
     this.loggedHighWatermark = state.highWatermark;
+    measureTransactions();
   }
 
   @Override
@@ -102,6 +110,50 @@ final class WalPartitionLog implements PartitionLog {
   @Override
   public long getHighWatermark() {
     return state.highWatermark;
+  }
+
+  @Override
+  public long getStableOffset() {
+    return state.getStableOffset();
+  }
+
+  @Override
+  public List<AbortedTransaction> listAbortedTransactions(long fromOffset, long toOffset) {
+    return state.listAbortedTransactions(fromOffset, toOffset);
+  }
+
+  @Override
+  public List<OpenTransaction> listOpenTransactions() {
+    return state.transactions == null ? List.of() : state.transactions.listOpenTransactions();
+  }
+
+  @Override
+  public long getOpenTransactionAgeMillis() {
+    OpenTransaction oldest =
+        state.transactions == null ? null : state.transactions.findOldestOpenTransaction();
+    return oldest == null ? 0 : Math.max(0, store.getClock().getMillis() - oldest.openMillis());
+  }
+
+  @Override
+  public @Nullable OpenTransaction findOpenTransaction(long producerId) {
+    return state.transactions == null ? null : state.transactions.findOpenTransaction(producerId);
+  }
+
+  @Override
+  public @Nullable TransactionMarker findLastMarker(long producerId) {
+    return state.transactions == null ? null : state.transactions.findLastMarker(producerId);
+  }
+
+  @Override
+  public boolean mayHaveForgottenMarkers() {
+    return state.transactions != null && state.transactions.mayHaveForgottenMarkers();
+  }
+
+  @Override
+  public boolean isAcceptingTransactions() {
+    return store.getTransactionMemory().hasCapacity()
+        && (state.transactions == null
+            || state.transactions.getOpenCount() < TransactionMemory.MAX_OPEN_COUNT_PER_LOG);
   }
 
   @Override
@@ -290,6 +342,10 @@ final class WalPartitionLog implements PartitionLog {
     for (int index = batches.readerIndex(); index < batches.writerIndex(); ) {
       int sizeBytes = BatchHeader.getBatchSizeBytes(batches, index);
       markStored();
+      if (BatchHeader.isTransactional(batches, index)) {
+        // The batch proves that level, which this broker's metadata may not have reached yet.
+        store.raiseFeatureLevel(FeatureLevels.STORES_STATE_SNAPSHOTS);
+      }
       long position = wal.appendBatch(partitionId, state.highWatermark, batches, index, sizeBytes);
       state.applyBatch(batches, index, position, store.getCoarseTimeMillis());
       store.getCheckpointer().countAppendedBatch(position);
@@ -297,6 +353,7 @@ final class WalPartitionLog implements PartitionLog {
       index += sizeBytes;
     }
     producers.handleAppend();
+    measureTransactions();
     store.syncIfOverloaded();
   }
 
@@ -337,6 +394,7 @@ final class WalPartitionLog implements PartitionLog {
     long boundedOffset = Math.min(highWatermark, state.endOffset);
     if (boundedOffset > state.highWatermark) {
       state.highWatermark = boundedOffset;
+      measureTransactions();
       if (!isHighWatermarkPending) {
         isHighWatermarkPending = true;
         store.addPendingHighWatermark(this);
@@ -420,7 +478,9 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public boolean addSnapshotChunk(byte[] chunk) {
-    return installer.addChunk(chunk);
+    boolean isLast = installer.addChunk(chunk);
+    measureTransactions();
+    return isLast;
   }
 
   @Override
@@ -452,6 +512,7 @@ final class WalPartitionLog implements PartitionLog {
     markStored();
     wal.appendEntry(type, partitionId, value);
     state.applyEntry(type, value);
+    measureTransactions();
   }
 
   /** Appends the high watermark, unless the entry of a later batch has carried it. */
@@ -476,6 +537,8 @@ final class WalPartitionLog implements PartitionLog {
     state.tail = new TailIndex(state.startOffset);
     state.spill = SpillState.NONE;
     state.producers.clear();
+    state.transactions = null;
+    measureTransactions();
     producers.handleRemoval();
   }
 
@@ -493,6 +556,7 @@ final class WalPartitionLog implements PartitionLog {
     }
     if (!state.tombstones.equals(stored.tombstones())) {
       state.tombstones = stored.tombstones();
+      measureTransactions();
     }
     reader.setCheckpointNumber(result.checkpoint().number());
     TailIndex tail = state.tail;
@@ -520,6 +584,15 @@ final class WalPartitionLog implements PartitionLog {
       LOG.error("Partition {} has lost producer state, which must be repaired", partitionId);
       applyMutation(WalEntry.Type.LOST_PRODUCERS, lostSpillNumber);
       store.reportDamage(partitionId);
+    }
+  }
+
+  private void measureTransactions() {
+    if (state.transactions != null || transactionBytes != 0) {
+      state.removeObsoleteTransactions();
+      long sizeBytes = state.transactions == null ? 0 : state.transactions.getMemoryBytes();
+      store.getTransactionMemory().addBytes(sizeBytes - transactionBytes);
+      transactionBytes = sizeBytes;
     }
   }
 

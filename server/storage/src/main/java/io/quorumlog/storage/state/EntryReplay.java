@@ -1,5 +1,6 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.storage.MarkerBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
@@ -50,8 +51,7 @@ public final class EntryReplay implements AutoCloseable {
   }
 
   /**
-   * Applies the entry at the WAL position {@code position}. Of a batch, only the header needs to be
-   * present.
+   * Applies the entry at the WAL position {@code position}. Only its {@link WalEntry#getReplayedBytes} need to be present.
    */
   public void applyEntry(ByteBuf entries, int entryIndex, long position) {
     WalEntry.Type type = WalEntry.Type.fromCode(entries.getByte(entryIndex + WalEntry.TYPE));
@@ -118,6 +118,12 @@ public final class EntryReplay implements AutoCloseable {
       throw new InvariantViolationException(
           "the WAL entry at position=%d has payloadBytes=%d, which is not the size of its batch"
               .formatted(position, payloadBytes));
+    }
+    if (MarkerBatch.isMarker(entries, batchIndex)) {
+      drainQueue(queue);
+      queue.log().applyEntry(WalEntry.Type.BATCH, entries.getLong(entryIndex + WalEntry.VALUE));
+      queue.log().applyBatch(entries, batchIndex, position + WalEntry.HEADER_BYTES, nowMillis);
+      return;
     }
     if (queuedBatches.writerIndex() + QUEUED_BATCH_BYTES > MAX_QUEUED_BYTES) {
       drainAllQueues();

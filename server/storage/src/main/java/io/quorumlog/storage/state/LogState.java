@@ -1,5 +1,6 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.storage.AbortedTransaction;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -44,7 +45,8 @@ public final class LogState {
       TombstoneState tombstones,
       long inheritedHorizon,
       long lastGapEndOffset,
-      @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) @Nullable SnapshotState snapshot) {}
+      @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) @Nullable SnapshotState snapshot,
+ @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) TransactionTable.@Nullable Stored transactions) {}
 
   public long startOffset;
   public long endOffset;
@@ -92,6 +94,9 @@ public final class LogState {
 
   public SnapshotState snapshot = SnapshotState.NONE;
 
+  /** Null until the log gets a transactional batch, or a snapshot with transactions. */
+  public @Nullable TransactionTable transactions;
+
   public static LogState fromStored(Stored stored) {
     LogState state = new LogState();
     state.startOffset = stored.startOffset();
@@ -109,12 +114,15 @@ public final class LogState {
     state.inheritedHorizon = stored.inheritedHorizon();
     state.lastGapEndOffset = stored.lastGapEndOffset();
     state.snapshot = Objects.requireNonNullElse(stored.snapshot(), SnapshotState.NONE);
+    state.transactions =
+        stored.transactions() == null ? null : new TransactionTable(stored.transactions());
     state.tail = new TailIndex(stored.tailStartOffset(), stored.tailFields());
     return state;
   }
 
   /** The producers of the result must be encoded before this state changes again. */
   public Stored toStored(PartitionId partitionId) {
+    removeObsoleteTransactions();
     return new Stored(
         partitionId,
         startOffset,
@@ -133,7 +141,39 @@ public final class LogState {
         tombstones,
         inheritedHorizon,
         lastGapEndOffset,
-        snapshot.equals(SnapshotState.NONE) ? null : snapshot);
+        snapshot.equals(SnapshotState.NONE) ? null : snapshot,
+        transactions == null ? null : transactions.toStored());
+  }
+
+  /** See {@link ReadableLog#getStableOffset}. */
+  public long getStableOffset() {
+    return transactions == null
+        ? highWatermark
+        : Math.clamp(transactions.findUnstableOffset(highWatermark), startOffset, highWatermark);
+  }
+
+  /** See {@link ReadableLog#listAbortedTransactions}. */
+  public List<AbortedTransaction> listAbortedTransactions(long fromOffset, long toOffset) {
+    removeObsoleteTransactions();
+    return transactions == null ? List.of() : transactions.listAborted(fromOffset, toOffset);
+  }
+
+  /** Returns the transactions as of {@code offset}, which is at least the high watermark. */
+  public TransactionTable.Stored copyTransactionsAt(long offset) {
+    removeObsoleteTransactions();
+    return transactions == null ? TransactionTable.Stored.EMPTY : transactions.copyStateAt(offset);
+  }
+
+  /**
+   * An abort marker is the tombstone of its transaction's records. Below the horizon, none of those
+   * remain, and a reader that was told of the transaction might never find its end.
+   */
+  public void removeObsoleteTransactions() {
+    if (transactions != null) {
+      transactions.applyHighWatermark(highWatermark);
+      transactions.removeAbortedBefore(
+          Math.max(startOffset, Math.min(endOffset, getTombstoneHorizon())));
+    }
   }
 
   /** See {@link PartitionLog#hasLostProducers}. */
@@ -209,6 +249,9 @@ public final class LogState {
     endOffset = BatchHeader.getEndOffset(batches, batchIndex);
     if (endOffset > snapshot.offset()) {
       producers.addBatch(batches, batchIndex, highWatermark, nowMillis);
+      if (BatchHeader.isTransactional(batches, batchIndex)) {
+        getOrCreateTransactions().addBatch(batches, batchIndex, highWatermark, nowMillis);
+      }
     }
     tail.addBatch(
         endOffset,
@@ -233,7 +276,17 @@ public final class LogState {
         parts.decodeParts(nowMillis).forEach(producers::addPart);
         spill = spill.withoutEndOffset();
       }
+      case SnapshotChunk.Aborted aborted ->
+          getOrCreateTransactions().addAborted(aborted.transactions(), endOffset);
       case SnapshotChunk.End end -> {
+        if (transactions != null || !end.markers().isEmpty() || !end.open().isEmpty()) {
+          getOrCreateTransactions()
+              .installSnapshot(
+                  end.open().stream()
+                      .map(open -> open.withOpenMillis(open.openMillis() + nowMillis))
+                      .toList(),
+                  end.markers());
+        }
         if (isEmptyCopy()) {
           epochs = new EpochHistory(end.precedingEpochs());
           epochs.truncateTo(endOffset);
@@ -255,6 +308,7 @@ public final class LogState {
         lastGapEndOffset = Math.min(lastGapEndOffset, value);
         epochs.truncateTo(value);
         producers.truncateTo(value);
+        truncateTransactions();
       }
       case RESET -> resetTo(value);
       case TOMBSTONE_HORIZON -> inheritedHorizon = value;
@@ -277,6 +331,7 @@ public final class LogState {
       case LOST_PRODUCERS -> lostSpillNumber = Math.max(lostSpillNumber, (int) value);
       case SNAPSHOT_START -> {
         clearProducers();
+        truncateTransactions();
         snapshot = new SnapshotState(SnapshotState.Phase.RECEIVING, value);
       }
       case SNAPSHOT_ABANDONED -> abandonSnapshot();
@@ -331,10 +386,11 @@ public final class LogState {
   }
 
   /**
-   * Returns the end of the extents to compact now, at most {@code maxOffset}, or 0 if no compaction
+   * Returns the end of the extents to compact now, at most {@code requestedOffset} and the stable offset, or 0 if no compaction
    * is due.
    */
-  public long findCompactionOffset(CompactionPolicy policy, long maxOffset) {
+  public long findCompactionOffset(CompactionPolicy policy, long requestedOffset) {
+    long maxOffset = Math.min(requestedOffset, getStableOffset());
     long targetOffset = 0;
     long cleanBytes = 0;
     long dirtyBytes = 0;
@@ -431,6 +487,7 @@ public final class LogState {
     epochs = new EpochHistory(List.of());
     clearProducers();
     snapshot = SnapshotState.NONE;
+    transactions = null;
     extents = List.of();
     tail = new TailIndex(offset);
     tombstones = TombstoneState.NONE;
@@ -443,11 +500,25 @@ public final class LogState {
       clearProducers();
     }
     producers.removeProducersAfter(endOffset);
+    truncateTransactions();
     spill = spill.withoutEndOffset();
     snapshot = new SnapshotState(SnapshotState.Phase.ABANDONED, endOffset);
     lastGapEndOffset = endOffset;
     // Batches below a snapshot were committed, and a rebuild reads them only from segments.
     highWatermark = endOffset;
+  }
+
+  private TransactionTable getOrCreateTransactions() {
+    if (transactions == null) {
+      transactions = new TransactionTable(TransactionTable.Stored.EMPTY);
+    }
+    return transactions;
+  }
+
+  private void truncateTransactions() {
+    if (transactions != null) {
+      transactions.truncateTo(endOffset);
+    }
   }
 
   private void clearProducers() {

@@ -85,7 +85,7 @@ public final class ProducerTable {
 
   public void addBatch(ByteBuf batches, int batchIndex, long highWatermark, long nowMillis) {
     long producerId = batches.getLong(batchIndex + BatchHeader.PRODUCER_ID);
-    if (producerId < 0) {
+    if (producerId < 0 || BatchHeader.isControl(batches, batchIndex)) {
       return;
     }
     ProducerHistory history = producers.findHistory(producerId);

@@ -1,5 +1,7 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.storage.OpenTransaction;
+import io.quorumlog.storage.AbortedTransaction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -51,14 +53,21 @@ public sealed interface SnapshotChunk {
     }
   }
 
+  /** Aborted transactions, in the order of their markers. */
+  @WireTag(3)
+  record Aborted(List<AbortedTransaction> transactions) implements SnapshotChunk {
+    public static final int MAX_TRANSACTION_COUNT = 1024;
+  }
+
   /**
    * The last chunk.
    *
    * @param precedingEpochs the leader epochs that start below the sender's start offset. Compaction
    *     keeps a batch of each later one.
    * @param completeProducersOffset the sender's {@link LogState#getCompleteProducersOffset}
+   * @param open with times that are relative to the sender's running time
    */
   @WireTag(2)
-  record End(List<EpochHistory.EpochStart> precedingEpochs, long completeProducersOffset)
+  record End(List<EpochHistory.EpochStart> precedingEpochs, long completeProducersOffset, List<OpenTransaction> open, List<RecentMarkers.Entry> markers)
       implements SnapshotChunk {}
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.storage.MarkerBatch;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -83,11 +84,18 @@ public final class WalEntry {
         .writeLong(value);
   }
 
-  /** Returns how much of an entry replay needs: everything but a batch's records. */
+  /**
+   * Returns how much of an entry replay needs: everything but the records of a batch that cannot be
+   * a marker.
+   */
   public static int getReplayedBytes(ByteBuf entries, int entryIndex) {
+    int payloadBytes = entries.getInt(entryIndex + PAYLOAD_SIZE);
+    if (payloadBytes == MarkerBatch.SIZE_BYTES) {
+      return HEADER_BYTES + payloadBytes;
+    }
     return HEADER_BYTES
         + Math.min(
-            entries.getInt(entryIndex + PAYLOAD_SIZE),
+            payloadBytes,
             entries.getByte(entryIndex + TYPE) == Type.SNAPSHOT_CHUNK.code
                 ? SnapshotChunk.MAX_BYTES
                 : BatchHeader.SIZE_BYTES);

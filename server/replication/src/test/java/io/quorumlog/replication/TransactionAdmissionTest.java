@@ -1,0 +1,251 @@
+package io.quorumlog.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.replication.TestCluster.Pending;
+import io.quorumlog.storage.AbortedTransaction;
+import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.state.RecentMarkers;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which batches and markers a leader accepts, with this test as the coordinator. */
+class TransactionAdmissionTest {
+  private static final long PRODUCER_ID = 7;
+
+  private final TestCluster cluster = new TestCluster(1, 3, Map.of());
+  private final PartitionId partition = cluster.createPartition(1, 2, 3);
+  private final ArrayDeque<ObjIntConsumer<Errors>> verifications = new ArrayDeque<>();
+  private int leaderId = 1;
+  private short producerEpoch;
+
+  @Test
+  void verifiesOnlyTheFirstBatchAndKeepsTheOrder() {
+    List<Pending<Errors>> appends = List.of(startAppend(0), startAppend(1), startAppend(2));
+    assertThat(getLog().getEndOffset()).isZero();
+    answerVerification(Errors.NONE, 1);
+
+    assertThat(appends).map(Pending::waitForResult).containsOnly(Errors.NONE);
+    assertThat(startAppend(3).waitForResult()).isEqualTo(Errors.NONE);
+    assertThat(verifications).isEmpty();
+    assertThat(getLog().getStableOffset()).isZero();
+    writeMarker(PRODUCER_ID, 1, true);
+    assertThat(getLog().getStableOffset()).isEqualTo(5);
+  }
+
+  @Test
+  void refusesBatchThatItsCoordinatorDoesNotKnow() {
+    Pending<Errors> append = startAppend(0);
+    answerVerification(Errors.INVALID_TXN_STATE, 0);
+
+    assertThat(append.waitForResult()).isEqualTo(Errors.INVALID_TXN_STATE);
+    assertThat(getLog().getEndOffset()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, RecentMarkers.PRODUCER_COUNT})
+  void refusesVerifiedBatchThatItsMarkerHasOvertaken(int otherMarkerCount) {
+    Pending<Errors> append = startAppend(0);
+    writeMarker(PRODUCER_ID, 1, false);
+    writeOtherMarkers(otherMarkerCount);
+    answerVerification(Errors.NONE, 1);
+
+    assertThat(append.waitForResult()).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(getLog().getStableOffset()).isEqualTo(getLog().getEndOffset());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, RecentMarkers.PRODUCER_COUNT})
+  void delayedMarkerEndsNoLaterTransactionAtTheNextLeader(int otherMarkerCount) {
+    openTransaction(0, 1);
+    writeMarker(PRODUCER_ID, 1, true);
+    openTransaction(1, 2);
+    writeMarker(PRODUCER_ID, 2, true);
+    writeOtherMarkers(otherMarkerCount);
+    writeMarker(PRODUCER_ID, 1, true);
+    openTransaction(2, 3);
+    long firstOffset = getLog().getEndOffset() - 1;
+    writeOtherMarkers(otherMarkerCount);
+    replaceLeader();
+
+    writeMarker(PRODUCER_ID, 2, true);
+    assertThat(getLog().getStableOffset()).isEqualTo(firstOffset);
+    writeMarker(PRODUCER_ID, 3, false);
+    assertThat(getLog().listAbortedTransactions(0, getLog().getEndOffset()))
+        .map(AbortedTransaction::firstOffset)
+        .containsExactly(firstOffset);
+  }
+
+  @Test
+  void acknowledgesRepeatedMarkerOnlyOnceTheFirstIsCommitted() {
+    openTransaction(0, 1);
+    cluster.setQuorumReachable(false);
+    cluster.cutLinks(1, 3);
+    List<Pending<Errors>> markers =
+        List.of(startMarker(PRODUCER_ID, 1, true), startMarker(PRODUCER_ID, 1, true));
+    cluster.runMillis(50);
+    assertThat(markers).noneMatch(Pending::isDone);
+    assertThat(getLog().getEndOffset()).isEqualTo(2);
+    assertThat(getLog().getStableOffset()).isZero();
+  }
+
+  @Test
+  void markerWithHigherEpochFencesTheProducer() {
+    openTransaction(0, 1);
+    producerEpoch = 1;
+    writeMarker(PRODUCER_ID, 1, false);
+    replaceLeader();
+
+    producerEpoch = 0;
+    assertThat(startAppend(1).waitForResult()).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+    producerEpoch = 1;
+    openTransaction(0, 2);
+    writeMarker(PRODUCER_ID, 1, false);
+    assertThat(getLog().getStableOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesOtherBatchesOfProducerWithOpenTransaction() {
+    openTransaction(0, 1);
+    ByteBuf plain = TestBatches.createBatch(1, PRODUCER_ID, 1, 1, 0);
+    assertThat(cluster.startAppend(1, partition, plain).waitForResult().error())
+        .isEqualTo(Errors.INVALID_TXN_STATE);
+
+    producerEpoch = 1;
+    Pending<Errors> append = startAppend(0);
+    answerVerification(Errors.NONE, 2);
+    assertThat(append.waitForResult()).isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
+  @Test
+  void forcedAbortReleasesConsumersAndLetsTheProducerContinue() {
+    openTransaction(0, 1);
+    assertThat(abortTransaction(1)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+    assertThat(abortTransaction(0)).isEqualTo(Errors.NONE);
+    assertThat(abortTransaction(0)).isEqualTo(Errors.NONE);
+    assertThat(getLog().getStableOffset()).isEqualTo(2);
+    assertThat(getLog().listAbortedTransactions(0, 2)).hasSize(1);
+
+    openTransaction(1, 2);
+    writeMarker(PRODUCER_ID, 2, true);
+    assertThat(getLog().getStableOffset()).isEqualTo(4);
+  }
+
+  @Test
+  void failsHeldBatchesWhenTheLeadershipEnds() {
+    Pending<Errors> append = startAppend(0);
+    cluster.controller.fenceBroker(1);
+
+    assertThat(append.waitForResult()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  /** The follower's store is at feature level 5 until the snapshot arrives. */
+  @Test
+  void replicaThatMissesDeletedBatchesLearnsTheirTransactions() {
+    cluster.crashAndFence(3);
+    openTransaction(0, 1);
+    assertThat(startAppend(1).waitForResult()).isEqualTo(Errors.NONE);
+    cluster.appendValues(partition, 5);
+    assertThat(
+            cluster
+                .<Errors>callReplica(
+                    1, partition, (replica, done) -> replica.deleteRecordsBefore(2, done::complete))
+                .waitForResult())
+        .isEqualTo(Errors.NONE);
+    cluster.restartBroker(3);
+    cluster.waitForIsr(partition, 1, 2, 3);
+
+    ReadableLog copy = cluster.getBroker(3).getLog(partition);
+    assertThat(copy.getStableOffset()).isEqualTo(2);
+    writeMarker(PRODUCER_ID, 1, false);
+    assertThat(copy.listAbortedTransactions(2, 4))
+        .containsExactly(new AbortedTransaction(PRODUCER_ID, 0, 3, 4));
+  }
+
+  private ReadableLog getLog() {
+    return cluster.getBroker(leaderId).getLog(partition);
+  }
+
+  private void replaceLeader() {
+    cluster.crashAndFence(leaderId);
+    leaderId = cluster.controller.getState(partition).leaderId();
+    cluster.waitForLeader(partition, leaderId);
+  }
+
+  private void openTransaction(int baseSequence, int transactionNumber) {
+    Pending<Errors> append = startAppend(baseSequence);
+    answerVerification(Errors.NONE, transactionNumber);
+    assertThat(append.waitForResult()).isEqualTo(Errors.NONE);
+  }
+
+  private void answerVerification(Errors error, int transactionNumber) {
+    ObjIntConsumer<Errors> callback = verifications.remove();
+    cluster.getBroker(leaderId).loop().execute(() -> callback.accept(error, transactionNumber));
+  }
+
+  private Pending<Errors> startAppend(int baseSequence) {
+    ByteBuf batch =
+        TestBatches.createBatch(1, PRODUCER_ID, baseSequence, 1, 0)
+            .setShort(BatchHeader.ATTRIBUTES, BatchHeader.TRANSACTIONAL_FLAG)
+            .setShort(BatchHeader.PRODUCER_EPOCH, producerEpoch);
+    batch.setInt(BatchHeader.CRC, BatchHeader.computeChecksum(batch, 0));
+    Pending<Errors> append =
+        cluster.callReplica(
+            leaderId,
+            partition,
+            (replica, pending) ->
+                replica.appendBatch(
+                    batch,
+                    new Replica.AppendCallback() {
+                      @Override
+                      public void completeAppend(Errors error, long offset, long timestampMillis) {
+                        pending.complete(error);
+                      }
+
+                      @Override
+                      public void verifyTransaction(ObjIntConsumer<Errors> callback) {
+                        verifications.add(callback);
+                      }
+                    }));
+    cluster.runMillis(5);
+    return append;
+  }
+
+  private void writeOtherMarkers(int count) {
+    long firstProducerId = 100 + getLog().getEndOffset();
+    for (int index = 0; index < count; index++) {
+      writeMarker(firstProducerId + index, 1, true);
+    }
+  }
+
+  private void writeMarker(long producerId, int transactionNumber, boolean isCommit) {
+    assertThat(startMarker(producerId, transactionNumber, isCommit).waitForResult())
+        .isEqualTo(Errors.NONE);
+  }
+
+  private Pending<Errors> startMarker(long producerId, int transactionNumber, boolean isCommit) {
+    var marker = new TransactionMarker(producerId, producerEpoch, transactionNumber, isCommit);
+    return cluster.callReplica(
+        leaderId, partition, (replica, pending) -> replica.appendMarker(marker, pending::complete));
+  }
+
+  private Errors abortTransaction(int epoch) {
+    return cluster
+        .<Errors>callReplica(
+            leaderId,
+            partition,
+            (replica, pending) ->
+                replica.abortTransaction(PRODUCER_ID, (short) epoch, pending::complete))
+        .waitForResult();
+  }
+}
