@@ -1,7 +1,5 @@
 package io.quorumlog.broker;
 
-import org.apache.kafka.common.protocol.Errors;
-import io.quorumlog.coordinator.transaction.TransactionVerifier.Verification;
 import io.quorumlog.broker.fetch.FetchHandler;
 import io.quorumlog.broker.offsets.DeleteRecordsHandler;
 import io.quorumlog.broker.offsets.EpochEndHandler;
@@ -9,9 +7,11 @@ import io.quorumlog.broker.offsets.ListOffsetsHandler;
 import io.quorumlog.broker.produce.ProduceHandler;
 import io.quorumlog.broker.produce.ProducerIdHandler;
 import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.coordinator.transaction.TransactionVerifier.Verification;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.ResponseWorker;
 import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
 
 /** The APIs that read and write partitions. */
 final class PartitionApis {
@@ -24,7 +24,13 @@ final class PartitionApis {
         new ProduceHandler(
                 services,
                 (_, _, callback) ->
-                    services.loop().execute(() -> callback.accept(new Verification(Errors.INVALID_PRODUCER_ID_MAPPING, 0)))).getApiBinding(),
+                    services
+                        .loop()
+                        .execute(
+                            () ->
+                                callback.accept(
+                                    new Verification(Errors.INVALID_PRODUCER_ID_MAPPING, 0))))
+            .getApiBinding(),
         producerIds.getApiBinding(),
         new FetchHandler(services).getApiBinding(),
         new ListOffsetsHandler(services, worker).getApiBinding(),

@@ -111,7 +111,11 @@ class ProduceValidationTest extends ProduceFixture {
         .isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
     assertThat(sendRequest(createProduce(TOPIC, valid, 0).setAcks((short) 2)))
         .isEqualTo(Errors.INVALID_REQUIRED_ACKS);
-    assertThat(produceBatch(TOPIC, MemoryRecords.withTransactionalRecords(Compression.NONE, 1, (short) 0, 0, new SimpleRecord(1, new byte[1]))))
+    assertThat(
+            produceBatch(
+                TOPIC,
+                MemoryRecords.withTransactionalRecords(
+                    Compression.NONE, 1, (short) 0, 0, new SimpleRecord(1, new byte[1]))))
         .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
     valid.buffer().put(BatchHeader.CRC, (byte) ~valid.buffer().get(BatchHeader.CRC));
     assertThat(produceBatch(TOPIC, valid)).isEqualTo(Errors.CORRUPT_MESSAGE);

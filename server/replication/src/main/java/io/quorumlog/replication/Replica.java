@@ -1,15 +1,14 @@
 package io.quorumlog.replication;
 
-import java.util.function.ObjIntConsumer;
-import io.quorumlog.common.InvariantViolationException;
-import io.quorumlog.common.TransactionMarker;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.storage.ReadableLog;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -175,7 +174,9 @@ public interface Replica {
       throw new InvariantViolationException("a transactional batch has no verifier");
     }
 
-    /** Returns whether each transaction of the producer has a new epoch, and starts at sequence 0. */
+    /**
+     * Returns whether each transaction of the producer has a new epoch, and starts at sequence 0.
+     */
     default boolean restartsSequencePerTransaction() {
       return false;
     }

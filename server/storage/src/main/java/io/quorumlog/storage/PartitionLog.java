@@ -1,12 +1,12 @@
 package io.quorumlog.storage;
 
-import org.jspecify.annotations.Nullable;
-import io.quorumlog.common.TransactionMarker;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.common.wire.WireTag;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write side of one partition's log, which only its replica uses. A mutation is all or nothing.

@@ -152,7 +152,8 @@ final class DiskReads {
             return;
           }
           claimedBytes += records == null ? 0 : records.getSizeBytes();
-          results.put(target.partition().key, new Result(target.replica(), tombstoneHorizon, records));
+          results.put(
+              target.partition().key, new Result(target.replica(), tombstoneHorizon, records));
           continueReading();
         });
   }

@@ -342,9 +342,7 @@ final class FetchPass {
     LogSlice records =
         log.readFromMemory(partition.fetchOffset, endOffset, Math.max(1, limitBytes));
     while (records != null && isSkippable(records, endOffset)) {
-      records =
-          log.readFromMemory(
-              records.getEndOffset(), endOffset, Math.max(1, limitBytes));
+      records = log.readFromMemory(records.getEndOffset(), endOffset, Math.max(1, limitBytes));
     }
     if (records == null) {
       urgent = true;

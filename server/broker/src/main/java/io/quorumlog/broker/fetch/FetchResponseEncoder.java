@@ -1,9 +1,9 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.storage.AbortedTransaction;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.ResponseWriter;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;

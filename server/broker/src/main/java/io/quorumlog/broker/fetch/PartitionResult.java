@@ -1,14 +1,14 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.storage.AbortedTransaction;
-import java.util.List;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +45,14 @@ record PartitionResult(
   }
 
   static PartitionResult ofRedirectToLeader(SessionPartition partition, int leaderId) {
-    return new PartitionResult(partition, Errors.NONE, -1, -1, -1, List.of(), null, null, null, leaderId);
+    return new PartitionResult(
+        partition, Errors.NONE, -1, -1, -1, List.of(), null, null, null, leaderId);
   }
 
   static PartitionResult ofError(
       SessionPartition partition, Errors error, @Nullable LeaderHint leaderHint) {
-    return new PartitionResult(partition, error, -1, -1, -1, List.of(), null, null, leaderHint, Replica.NO_BROKER);
+    return new PartitionResult(
+        partition, error, -1, -1, -1, List.of(), null, null, leaderHint, Replica.NO_BROKER);
   }
 
   private static PartitionResult ofLog(

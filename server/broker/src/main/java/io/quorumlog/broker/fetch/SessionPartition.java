@@ -1,14 +1,14 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.storage.LogSlice;
-import io.quorumlog.storage.AbortedTransaction;
-import java.util.List;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.storage.AbortedTransaction;
+import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
+import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.offsets;
 
-import org.apache.kafka.common.IsolationLevel;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -13,6 +12,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -85,12 +85,17 @@ public final class ListOffsetsHandler {
             result::setErrorCode,
             (leader, onComplete) ->
                 findOffset(
-                    tasks, leader, partition.timestamp(), request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(), new Answer(result, version, onComplete)));
+                    tasks,
+                    leader,
+                    partition.timestamp(),
+                    request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
+                    new Answer(result, version, onComplete)));
       }
     }
   }
 
-  private void findOffset(PartitionTasks tasks, Replica leader, long timestamp, boolean readsCommitted, Answer answer) {
+  private void findOffset(
+      PartitionTasks tasks, Replica leader, long timestamp, boolean readsCommitted, Answer answer) {
     ReadableLog log = leader.getLog();
     if (timestamp == EARLIEST_TIMESTAMP || timestamp == EARLIEST_LOCAL_TIMESTAMP) {
       tasks.runIfLeading(
@@ -113,7 +118,10 @@ public final class ListOffsetsHandler {
                       : error),
           () -> {
             if (timestamp == LATEST_TIMESTAMP) {
-              answer.reportOffset(readsCommitted ? log.getStableOffset() : log.getHighWatermark(), -1, leader.getLeaderEpoch());
+              answer.reportOffset(
+                  readsCommitted ? log.getStableOffset() : log.getHighWatermark(),
+                  -1,
+                  leader.getLeaderEpoch());
             } else {
               searchLog(log, timestamp, readsCommitted, answer);
             }
@@ -131,7 +139,8 @@ public final class ListOffsetsHandler {
         search -> {
           runningSearchCount--;
           switch (search) {
-            case TimestampSearch.Found found when readsCommitted && found.offset() >= log.getStableOffset() ->
+            case TimestampSearch.Found found
+                when readsCommitted && found.offset() >= log.getStableOffset() ->
                 answer.reportOffset(-1, -1, ReadableLog.NO_EPOCH);
             case TimestampSearch.Found(long offset, long timestampMillis, int leaderEpoch) ->
                 answer.reportOffset(offset, timestampMillis, leaderEpoch);

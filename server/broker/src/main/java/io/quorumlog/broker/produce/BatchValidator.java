@@ -81,7 +81,8 @@ final class BatchValidator {
     long producerId = batch.getLong(BatchHeader.PRODUCER_ID);
     short producerEpoch = batch.getShort(BatchHeader.PRODUCER_EPOCH);
     int baseSequence = batch.getInt(BatchHeader.BASE_SEQUENCE);
-    if ((producerId != -1 || isTransactional(batch)) && (producerId < 0 || producerEpoch < 0 || baseSequence < 0)) {
+    if ((producerId != -1 || isTransactional(batch))
+        && (producerId < 0 || producerEpoch < 0 || baseSequence < 0)) {
       return createInvalidRecord(
           "batch has producerId=%d, producerEpoch=%d and baseSequence=%d"
               .formatted(producerId, producerEpoch, baseSequence));

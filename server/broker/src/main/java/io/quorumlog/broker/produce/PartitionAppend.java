@@ -1,19 +1,19 @@
 package io.quorumlog.broker.produce;
 
-import io.quorumlog.coordinator.transaction.TransactionVerifier;
-import io.quorumlog.common.PartitionId;
-import java.util.function.ObjIntConsumer;
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.ObjIntConsumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -217,7 +217,8 @@ final class PartitionAppend implements Replica.AppendCallback {
           "the leader has no memory for another transaction: end open ones, delete old records or enlarge its heap";
     } else if (error == Errors.INVALID_TXN_STATE) {
       errorMessage =
-          "the batch is not a part of the ongoing transaction of producerId=%d".formatted(producerId);
+          "the batch is not a part of the ongoing transaction of producerId=%d"
+              .formatted(producerId);
     }
     this.error =
         request.sequenceGaps.translateError(

@@ -1,12 +1,12 @@
 package io.quorumlog.broker.produce;
 
-import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.ResponseWriter;
+import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.SliceScheduler;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.produce;
 
-import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.produce.Validation.Invalid;
 import io.quorumlog.broker.produce.Validation.Valid;
@@ -10,6 +9,7 @@ import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
@@ -93,7 +93,7 @@ public final class ProduceHandler {
   private int loadedCodecMask;
 
   public ProduceHandler(BrokerServices services, TransactionVerifier transactionVerifier) {
- this.transactionVerifier = transactionVerifier;
+    this.transactionVerifier = transactionVerifier;
     replicas = services.replicas();
     loop = services.loop();
     slices = new SliceScheduler(loop);

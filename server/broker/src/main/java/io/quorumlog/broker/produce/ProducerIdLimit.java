@@ -37,7 +37,8 @@ final class ProducerIdLimit {
    * Charges a batch that starts a producer's sequence, and returns false if it is over the limit.
    */
   boolean admitBatch(PartitionAppend append) {
-    if (!append.mayStartProducer() || (append.baseSequence != 0 && !append.isOldestPendingBatch())) {
+    if (!append.mayStartProducer()
+        || (append.baseSequence != 0 && !append.isOldestPendingBatch())) {
       return true;
     }
     long nowNanos = loop.getNanos();

@@ -55,7 +55,11 @@ final class Recompressor {
     }
     // A valid batch has no attribute other than its codec and the transactional flag.
     converted
-        .putShort(BatchHeader.ATTRIBUTES, (short) (getCodec(target).id | (batch.getShort(BatchHeader.ATTRIBUTES) & BatchHeader.TRANSACTIONAL_FLAG)))
+        .putShort(
+            BatchHeader.ATTRIBUTES,
+            (short)
+                (getCodec(target).id
+                    | (batch.getShort(BatchHeader.ATTRIBUTES) & BatchHeader.TRANSACTIONAL_FLAG)))
         .putInt(BatchHeader.LENGTH, converted.limit() - BatchHeader.LEADER_EPOCH);
     return converted.putInt(
         BatchHeader.CRC, BatchHeader.computeChecksum(Unpooled.wrappedBuffer(converted), 0));

@@ -83,7 +83,11 @@ final class RetryComparisons {
   /** Returns null if the sequence numbers of {@code append} suffice to recognize a retry. */
   @Nullable Comparison createComparison(PartitionAppend append, ByteBuffer batch) {
     return append.producerId >= 0
-            && append.request.context.getClientBehavior().reusesSequences(append.producerEpoch, append.isTransactional)
+            && append
+                .request
+                .context
+                .getClientBehavior()
+                .reusesSequences(append.producerEpoch, append.isTransactional)
             && !lacksOnlyMaxTimestamp(batch)
         ? new Comparison(append)
         : null;

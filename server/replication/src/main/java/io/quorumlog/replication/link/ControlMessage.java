@@ -94,7 +94,8 @@ public sealed interface ControlMessage {
       long caughtUpOffset,
       long startOffset,
       long matchOffset,
-      long snapshotOffset, int snapshotLevel)
+      long snapshotOffset,
+      int snapshotLevel)
       implements ControlMessage {
     public static final long NO_SNAPSHOT = -1;
 
@@ -117,7 +118,8 @@ public sealed interface ControlMessage {
           Math.max(caughtUpOffset, newSnapshotOffset),
           startOffset,
           matchOffset,
-          newSnapshotOffset, featureLevel);
+          newSnapshotOffset,
+          featureLevel);
     }
   }
 

@@ -20,8 +20,8 @@ import io.quorumlog.replication.isr.IsrProposer;
 import io.quorumlog.replication.isr.LeadershipConfirmations;
 import io.quorumlog.replication.link.FencingDialer;
 import io.quorumlog.replication.link.Peers;
-import io.quorumlog.replication.partition.HeldBatches;
 import io.quorumlog.replication.partition.DivergedRecords;
+import io.quorumlog.replication.partition.HeldBatches;
 import io.quorumlog.replication.partition.LocalSyncQueue;
 import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.replication.partition.PartitionServices;
@@ -122,7 +122,7 @@ public final class ReplicaManager implements Replicas {
             confirmations,
             new DivergedRecords(runtime, loop, metadata),
             new HeldBatches(runtime.getMemoryBudget()),
- () -> getAppendTimeMillis(loop.getWallClockMillis()),
+            () -> getAppendTimeMillis(loop.getWallClockMillis()),
             repairBudgets,
             new TakeoverLog(loop),
             isolation::mayBeOutdated,

@@ -1,12 +1,9 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.storage.OpenTransaction;
-import io.quorumlog.storage.MarkerBatch;
-import io.quorumlog.common.TransactionMarker;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.replication.Replica;
@@ -14,11 +11,14 @@ import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.isr.IsrState;
 import io.quorumlog.replication.isr.PartitionLeader;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.MarkerBatch;
+import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -153,8 +153,8 @@ public final class LeaderState implements PartitionLeader {
   }
 
   int getStoredFeatureLevel() {
- return environment.store().getFeatureLevel();
-}
+    return environment.store().getFeatureLevel();
+  }
 
   long getCommittedStartOffset() {
     return committedStartOffset;
@@ -395,8 +395,7 @@ public final class LeaderState implements PartitionLeader {
           when callback.getNewBatchError() != Errors.NONE && !mayBeDuplicate(check) ->
           confirmError(
               callback.getNewBatchError(), error -> WaitingRequests.failAppend(callback, error));
-      case PartitionLog.SequenceCheck.NotInMemory _ ->
-          checkSequenceOnDisk(batch, callback);
+      case PartitionLog.SequenceCheck.NotInMemory _ -> checkSequenceOnDisk(batch, callback);
       case PartitionLog.SequenceCheck.Accepted _ -> appendNewBatch(batch, callback);
       case PartitionLog.SequenceCheck.Duplicate original -> {
         if (callback.startComparison(batch, original.baseOffset())) {

@@ -1,9 +1,9 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.common.TransactionMarker;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.Replica;

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.partition;
 
-import java.util.function.LongSupplier;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.catchup.CatchUpService;
@@ -9,6 +8,7 @@ import io.quorumlog.replication.isr.LeadershipConfirmations;
 import io.quorumlog.replication.link.Peers;
 import io.quorumlog.replication.tick.FlushScheduler;
 import io.quorumlog.replication.tick.TickInterval;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -30,7 +30,7 @@ public record PartitionServices(
     LeadershipConfirmations confirmations,
     DivergedRecords divergedRecords,
     HeldBatches heldBatches,
- LongSupplier appendClock,
+    LongSupplier appendClock,
     RepairBudgets repairBudgets,
     TakeoverLog takeovers,
     Predicate<PartitionId> mayBeOutdated,

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.cleaner;
 
-import io.quorumlog.storage.MarkerBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -8,6 +7,7 @@ import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.MarkerBatch;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.segment.CopiedSlice;
@@ -230,7 +230,9 @@ final class LogCompaction {
       // The input after replacedOffset stays, with its tombstones and what they have deleted.
       log.tombstones =
           new TombstoneState(
-              Math.max(previous.removedOffset(), Math.min(removedTombstoneOffset, replacedOffset)), previous.pendingOffset(), previous.pendingMillis());
+              Math.max(previous.removedOffset(), Math.min(removedTombstoneOffset, replacedOffset)),
+              previous.pendingOffset(),
+              previous.pendingMillis());
       return;
     }
     // The minimum corrects a time that came from a clock which was ahead.
@@ -311,14 +313,14 @@ final class LogCompaction {
     ObjLongConsumer<ByteBuffer> mapper = addsKeys ? keys::putOffset : keys::replaceOffset;
     if (!BatchHeader.isControl(batch, 0) && !isAborted(batch)) {
       new BatchRecords(batch)
-        .visitRecords(
-            entry -> {
-              // A record below the start offset supersedes none that a reader can see.
-              if (entry.key() != null
-                  && entry.offset() >= Math.max(log.startOffset, mappedOffset)) {
-                mapper.accept(entry.key(), entry.offset());
-              }
-            });
+          .visitRecords(
+              entry -> {
+                // A record below the start offset supersedes none that a reader can see.
+                if (entry.key() != null
+                    && entry.offset() >= Math.max(log.startOffset, mappedOffset)) {
+                  mapper.accept(entry.key(), entry.offset());
+                }
+              });
     }
     mappedOffset = endOffset;
     // The requested targetOffset may lie inside a batch or an offset gap. Copying needs a batch

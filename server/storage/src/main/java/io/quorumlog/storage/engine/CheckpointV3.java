@@ -71,7 +71,7 @@ record CheckpointV3(
           inheritedHorizon,
           /* lastGapEndOffset= */ 0,
           /* snapshot= */ null,
- /* transactions= */ null);
+          /* transactions= */ null);
     }
   }
 

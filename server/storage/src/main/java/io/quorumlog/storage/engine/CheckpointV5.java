@@ -69,7 +69,7 @@ record CheckpointV5(
           inheritedHorizon,
           /* lastGapEndOffset= */ 0,
           /* snapshot= */ null,
- /* transactions= */ null);
+          /* transactions= */ null);
     }
   }
 

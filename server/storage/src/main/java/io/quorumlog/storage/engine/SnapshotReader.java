@@ -1,17 +1,17 @@
 package io.quorumlog.storage.engine;
 
-import java.util.stream.Gatherers;
-import io.quorumlog.storage.state.TransactionTable;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.producer.ProducerScan;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.SnapshotChunk;
 import io.quorumlog.storage.state.StoredProducer;
+import io.quorumlog.storage.state.TransactionTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +52,11 @@ final class SnapshotReader implements StateSnapshot {
         .forEach(window -> memoryChunks.add(new SnapshotChunk.Aborted(window)));
     memoryChunks.add(
         new SnapshotChunk.End(
-            state.epochs.listEpochsBefore(state.startOffset), state.getCompleteProducersOffset(),
-            transactions.open().stream().map(open -> open.withOpenMillis(open.openMillis() - nowMillis)).toList(),
+            state.epochs.listEpochsBefore(state.startOffset),
+            state.getCompleteProducersOffset(),
+            transactions.open().stream()
+                .map(open -> open.withOpenMillis(open.openMillis() - nowMillis))
+                .toList(),
             transactions.markers()));
   }
 

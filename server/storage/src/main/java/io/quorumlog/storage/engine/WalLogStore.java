@@ -370,8 +370,8 @@ public final class WalLogStore implements LogStore {
   }
 
   TransactionMemory getTransactionMemory() {
- return transactionMemory;
-}
+    return transactionMemory;
+  }
 
   ProducerLookup getProducerLookup() {
     return producerLookup;

@@ -1,15 +1,15 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.storage.OpenTransaction;
-import io.quorumlog.storage.AbortedTransaction;
-import io.quorumlog.common.TransactionMarker;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.cleaner.CompactionPermit;

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.state;
 
-import io.quorumlog.storage.MarkerBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
@@ -8,6 +7,7 @@ import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.MarkerBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +51,8 @@ public final class EntryReplay implements AutoCloseable {
   }
 
   /**
-   * Applies the entry at the WAL position {@code position}. Only its {@link WalEntry#getReplayedBytes} need to be present.
+   * Applies the entry at the WAL position {@code position}. Only its {@link
+   * WalEntry#getReplayedBytes} need to be present.
    */
   public void applyEntry(ByteBuf entries, int entryIndex, long position) {
     WalEntry.Type type = WalEntry.Type.fromCode(entries.getByte(entryIndex + WalEntry.TYPE));

@@ -1,11 +1,11 @@
 package io.quorumlog.storage.state;
 
-import io.quorumlog.storage.AbortedTransaction;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.Since;
+import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.PartitionLog;
@@ -46,7 +46,8 @@ public final class LogState {
       long inheritedHorizon,
       long lastGapEndOffset,
       @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) @Nullable SnapshotState snapshot,
- @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) TransactionTable.@Nullable Stored transactions) {}
+      @Since(FeatureLevels.STORES_STATE_SNAPSHOTS)
+          TransactionTable.@Nullable Stored transactions) {}
 
   public long startOffset;
   public long endOffset;
@@ -386,8 +387,8 @@ public final class LogState {
   }
 
   /**
-   * Returns the end of the extents to compact now, at most {@code requestedOffset} and the stable offset, or 0 if no compaction
-   * is due.
+   * Returns the end of the extents to compact now, at most {@code requestedOffset} and the stable
+   * offset, or 0 if no compaction is due.
    */
   public long findCompactionOffset(CompactionPolicy policy, long requestedOffset) {
     long maxOffset = Math.min(requestedOffset, getStableOffset());

@@ -56,7 +56,8 @@ public final class RecentMarkers {
   }
 
   void removeObsoleteMarkers(long highWatermark) {
-    while (committedCount < entries.size() && entries.get(committedCount).offset() < highWatermark) {
+    while (committedCount < entries.size()
+        && entries.get(committedCount).offset() < highWatermark) {
       long producerId = entries.get(committedCount).marker().producerId();
       int index = committedCount - 1;
       while (index >= 0 && entries.get(index).marker().producerId() != producerId) {

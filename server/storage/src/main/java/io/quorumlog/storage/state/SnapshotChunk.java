@@ -1,13 +1,13 @@
 package io.quorumlog.storage.state;
 
-import io.quorumlog.storage.OpenTransaction;
-import io.quorumlog.storage.AbortedTransaction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
+import io.quorumlog.storage.AbortedTransaction;
+import io.quorumlog.storage.OpenTransaction;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -68,6 +68,10 @@ public sealed interface SnapshotChunk {
    * @param open with times that are relative to the sender's running time
    */
   @WireTag(2)
-  record End(List<EpochHistory.EpochStart> precedingEpochs, long completeProducersOffset, List<OpenTransaction> open, List<RecentMarkers.Entry> markers)
+  record End(
+      List<EpochHistory.EpochStart> precedingEpochs,
+      long completeProducersOffset,
+      List<OpenTransaction> open,
+      List<RecentMarkers.Entry> markers)
       implements SnapshotChunk {}
 }

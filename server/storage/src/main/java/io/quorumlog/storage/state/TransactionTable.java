@@ -194,7 +194,10 @@ public final class TransactionTable {
     if (!marker.isCommit()) {
       aborted.addTransaction(
           new AbortedTransaction(
-              open.producerId(), open.firstOffset(), offset, Math.min(offset + 1, findOpenOffset())));
+              open.producerId(),
+              open.firstOffset(),
+              offset,
+              Math.min(offset + 1, findOpenOffset())));
     }
   }
 

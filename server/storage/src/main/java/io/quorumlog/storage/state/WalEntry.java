@@ -1,10 +1,10 @@
 package io.quorumlog.storage.state;
 
-import io.quorumlog.storage.MarkerBatch;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.MarkerBatch;
 import java.util.List;
 import java.util.UUID;
 

@@ -1,7 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import org.junit.jupiter.api.BeforeEach;
-import io.quorumlog.common.config.Settings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.common.config.Settings;
 import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
@@ -33,6 +32,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,7 +120,9 @@ class TransactionLogTest {
     ByteBuf uncompacted = harness.readAll(getLog());
     compactLog();
 
-    assertThat(harness.<Long>waitForResult(done -> getLog().patchRange(0, uncompacted, 0, 0, done::accept)))
+    assertThat(
+            harness.<Long>waitForResult(
+                done -> getLog().patchRange(0, uncompacted, 0, 0, done::accept)))
         .isEqualTo(3);
     harness.waitForCheckpoint();
     assertThat(listStoredOffsets()).containsExactly(0L, 1L, 2L);
@@ -232,12 +234,15 @@ class TransactionLogTest {
       if (entry.key() == null) {
         List<Long> offsets = openOffsetsByProducerId.remove(entry.producerId());
         if (offsets != null && entry.isCommit()) {
-          offsets.forEach(each -> committedKeysByOffset.put(each, entries.get(each.intValue()).key()));
+          offsets.forEach(
+              each -> committedKeysByOffset.put(each, entries.get(each.intValue()).key()));
         }
       } else if (entry.producerId() < 0) {
         committedKeysByOffset.put(offset, entry.key());
       } else {
-        openOffsetsByProducerId.computeIfAbsent(entry.producerId(), _ -> new ArrayList<>()).add(offset);
+        openOffsetsByProducerId
+            .computeIfAbsent(entry.producerId(), _ -> new ArrayList<>())
+            .add(offset);
       }
     }
     long stableOffset =
@@ -255,7 +260,9 @@ class TransactionLogTest {
     Map<String, Long> lastOffsetsByKey = new HashMap<>();
     visible.forEach((offset, key) -> lastOffsetsByKey.put(key, offset));
     List<Long> readOffsets = readCommitted(fromOffset);
-    assertThat(visible.keySet().containsAll(readOffsets)).as("%s in %s", readOffsets, visible).isTrue();
+    assertThat(visible.keySet().containsAll(readOffsets))
+        .as("%s in %s", readOffsets, visible)
+        .isTrue();
     assertThat(readOffsets.containsAll(lastOffsetsByKey.values()))
         .as("%s has %s", readOffsets, lastOffsetsByKey)
         .isTrue();
@@ -288,7 +295,8 @@ class TransactionLogTest {
           if (!abortedIds.contains(batch.producerId())) {
             batch.forEach(stored -> offsets.add(stored.offset()));
           }
-        } else if (ControlRecordType.parse(batch.iterator().next().key()) == ControlRecordType.ABORT) {
+        } else if (ControlRecordType.parse(batch.iterator().next().key())
+            == ControlRecordType.ABORT) {
           abortedIds.remove(batch.producerId());
         }
       }
@@ -334,7 +342,9 @@ class TransactionLogTest {
   private void appendEntry(Entry entry, ByteBuf batch) {
     getLog()
         .appendBatches(
-            batch.setLong(BatchHeader.BASE_OFFSET, entries.size()).setInt(BatchHeader.LEADER_EPOCH, 0));
+            batch
+                .setLong(BatchHeader.BASE_OFFSET, entries.size())
+                .setInt(BatchHeader.LEADER_EPOCH, 0));
     entries.add(entry);
   }
 

@@ -28,11 +28,23 @@ public final class ProducerAgreement {
   /** What every replica must know of one producer. Each may keep further batches. */
   private record Producer(int firstSequence, List<String> recentBatches) {}
 
-  private record ReplicaState(int brokerId, long offset, Map<Long, Producer> producersById) {}
+  /**
+   * @param hasGaps whether it has derived its state from a compacted log
+   */
+  private record ReplicaState(
+      int brokerId, long offset, boolean hasGaps, Map<Long, Producer> producersById) {}
 
   private final SimulatedCluster cluster;
 
+  private final boolean hasRunAtLevel5;
+
   public ProducerAgreement(SimulatedCluster cluster) {
+    this(cluster, false);
+  }
+
+  /** Level 5 cannot store the first sequences of a snapshot of a compacted log. */
+  public ProducerAgreement(SimulatedCluster cluster, boolean hasRunAtLevel5) {
+    this.hasRunAtLevel5 = hasRunAtLevel5;
     this.cluster = cluster;
   }
 
@@ -60,14 +72,19 @@ public final class ProducerAgreement {
             null);
   }
 
-  private static void compareStates(
-      TopicPartition partition, ReplicaState first, ReplicaState second) {
+  private void compareStates(TopicPartition partition, ReplicaState first, ReplicaState second) {
     var producerIds = new TreeSet<>(first.producersById().keySet());
     producerIds.addAll(second.producersById().keySet());
     for (long producerId : producerIds) {
       Producer expected = first.producersById().get(producerId);
       Producer actual = second.producersById().get(producerId);
-      if (!Objects.equals(expected, actual)) {
+      boolean isKnownDifference =
+          hasRunAtLevel5
+              && (first.hasGaps() || second.hasGaps())
+              && expected != null
+              && actual != null
+              && expected.recentBatches().equals(actual.recentBatches());
+      if (!Objects.equals(expected, actual) && !isKnownDifference) {
         throw new AssertionError(
             "ProducerAgreement: producerId=%d of %s at offset=%d is %s on broker %d and %s on broker %d"
                 .formatted(
@@ -88,6 +105,7 @@ public final class ProducerAgreement {
       return null;
     }
     Map<Long, StoredProducer> historiesById = new TreeMap<>();
+    boolean hasGaps = false;
     StateSnapshot snapshot = log.openSnapshot(0);
     try {
       while (snapshot.hasMoreChunks()) {
@@ -98,8 +116,9 @@ public final class ProducerAgreement {
         if (chunk == null) {
           return null;
         }
-        if (SnapshotChunk.CODEC.decodeFully(Unpooled.wrappedBuffer(chunk))
-            instanceof SnapshotChunk.Producers producers) {
+        SnapshotChunk decoded = SnapshotChunk.CODEC.decodeFully(Unpooled.wrappedBuffer(chunk));
+        hasGaps |= decoded instanceof SnapshotChunk.End end && end.completeProducersOffset() > 0;
+        if (decoded instanceof SnapshotChunk.Producers producers) {
           producers
               .decodeParts(0)
               .forEach(
@@ -112,7 +131,7 @@ public final class ProducerAgreement {
     Map<Long, Producer> producersById = new TreeMap<>();
     historiesById.forEach(
         (producerId, history) -> producersById.put(producerId, summarizeHistory(history)));
-    return new ReplicaState(brokerId, snapshot.getOffset(), producersById);
+    return new ReplicaState(brokerId, snapshot.getOffset(), hasGaps, producersById);
   }
 
   private static Producer summarizeHistory(StoredProducer history) {

@@ -154,7 +154,7 @@ final class SeededRun {
     }
 
     if (cleanupTopic != null) {
-      cleanupTopic.checkReplicas();
+      cleanupTopic.checkReplicas(/* hasRunAtLevel5= */ upgrades);
     }
     partitions.forEach(new ProducerAgreement(cluster)::checkPartition);
 

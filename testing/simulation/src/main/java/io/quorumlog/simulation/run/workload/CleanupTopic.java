@@ -187,9 +187,9 @@ public final class CleanupTopic {
   }
 
   /** Checks every replica's records, and all earlier reads. The workloads must have stopped. */
-  public void checkReplicas() {
+  public void checkReplicas(boolean hasRunAtLevel5) {
     partitions.forEach(new ReplicaReader(cluster)::recordReplicas);
-    partitions.forEach(new ProducerAgreement(cluster)::checkPartition);
+    partitions.forEach(new ProducerAgreement(cluster, hasRunAtLevel5)::checkPartition);
     if (recreator != null) {
       recreator.checkReplicas();
     }
