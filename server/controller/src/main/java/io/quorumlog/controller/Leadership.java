@@ -33,9 +33,6 @@ final class Leadership {
   /** Above this many unanswered requests, brokers are told to retry. */
   private static final int MAX_OPEN_REQUEST_COUNT = 16_384;
 
-  /** Bounds the time to plan and apply a batch. The rest follows in the next decision. */
-  private static final int MAX_BROKERS_PER_BATCH = 200;
-
   /** Ranks a suspected or slow broker behind every other candidate for a leadership. */
   private static final int SUSPECT_LEADER_COUNT = Integer.MAX_VALUE / 2;
 
@@ -177,7 +174,7 @@ final class Leadership {
 
   /**
    * Fences and unfences in one batch. Parts of {@code decision} that the pending image has
-   * overtaken are skipped.
+   * overtaken are skipped, and those that do not fit follow in the next decision.
    */
   void handleFencingDecision(FencingDecision decision, Runnable onCommit) {
     IntUnaryOperator leaderCounts =
@@ -187,13 +184,13 @@ final class Leadership {
                 ? SUSPECT_LEADER_COUNT
                 : context.tracker().getLeaderCount(brokerId);
     BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);
-    int brokerCount = 0;
+    
     for (FencingDecision.Failure failure : decision.failures()) {
       BrokerRegistration broker =
           findIncarnation(failure.broker().brokerId(), failure.broker().brokerEpoch());
       if (broker != null
           && broker.state() != State.FENCED
-          && brokerCount++ < MAX_BROKERS_PER_BATCH) {
+          && !transitions.isFull()) {
         LOG.warn(
             NodeEvent.FENCING_DECIDED.getMarker(),
             "Fencing broker {} with brokerEpoch={}: {}",
@@ -208,7 +205,7 @@ final class Leadership {
       BrokerRegistration broker = findIncarnation(recovered.brokerId(), recovered.brokerEpoch());
       if (broker != null
           && broker.state() == State.FENCED
-          && brokerCount++ < MAX_BROKERS_PER_BATCH) {
+          && !transitions.isFull()) {
         LOG.info(
             NodeEvent.UNFENCING_DECIDED.getMarker(),
             "Unfencing broker {} with brokerEpoch={}",
@@ -225,8 +222,7 @@ final class Leadership {
       LOG.info(
           NodeEvent.BROKER_CHANGE_APPENDED.getMarker(),
           "Following the change of {} brokers: {}",
-          brokerCount,
-          summary);
+          transitions.getBrokerCount(), summary);
       pipeline.runAfterCommit(Leadership::logCommit);
     }
     context.runtime().countEvent("controller.fencing_batch");

@@ -87,6 +87,25 @@ class ReplicationTest {
     assertThat(disk.getSyncCount() - initialSyncCount).isLessThan(entryCount / 2);
   }
 
+  /** A copy for each observer would exceed a controller's memory when a rack is fenced. */
+  @Test
+  void sendsLargeEntriesToObserversWithoutCopies() {
+    var quorum = startQuorum(3, 1, 20);
+    SimulatedNode leader = quorum.waitForLeader();
+    quorum.waitForConvergence();
+    long initialBytes = leader.machine.getCopiedFrameBytes();
+    int entryBytes = 600_000;
+
+    for (int index = 0; index < 3; index++) {
+      leader.appendEntry(quorum.createPayload(entryBytes));
+    }
+    quorum.runForMillis(100);
+    quorum.waitForConvergence();
+
+    assertThat(quorum.getEventCount("snapshot_installed")).isZero();
+    assertThat(leader.machine.getCopiedFrameBytes() - initialBytes).isLessThan(entryBytes);
+  }
+
   @Test
   void commitsLargestEntry() {
     var quorum = startQuorum(3, 3, 1);

@@ -1,5 +1,6 @@
 package io.quorumlog.simulated;
 
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Endpoint;
@@ -88,8 +89,18 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public void sendFrame(Consumer<ByteBuf> encoder) {
+    transmitFrame(encoder, /* isCopied= */ true);
+  }
+
+  @Override
+  public void sendSharedFrame(List<byte[]> parts) {
+    transmitFrame(output -> parts.forEach(output::writeBytes), /* isCopied= */ !isWritable());
+  }
+
+  private void transmitFrame(Consumer<ByteBuf> encoder, boolean isCopied) {
     if (open) {
       byte[] frame = simulator.getNetwork().encodeFrame(encoder);
+      machine.copiedFrameBytes += isCopied ? frame.length : 0;
       simulator.addToTrace(Arrays.hashCode(frame));
       unconsumedBytes += frame.length;
       writable &= unconsumedBytes <= simulator.getNetwork().getWriteBufferBytes();

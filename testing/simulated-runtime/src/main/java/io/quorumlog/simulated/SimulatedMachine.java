@@ -34,6 +34,7 @@ public final class SimulatedMachine {
   private double threadStallProbability;
   private long maxThreadStallNanos;
   private long sendDelayNanos;
+  long copiedFrameBytes;
 
   SimulatedMachine(Simulator simulator, String host, int index, SplittableRandom random) {
     this.simulator = simulator;
@@ -84,6 +85,11 @@ public final class SimulatedMachine {
 
   public SimulatedSharedMemory getSharedMemory() {
     return sharedMemory;
+  }
+
+  /** Returns the size of all sent frames that a real connection would have buffered whole. */
+  public long getCopiedFrameBytes() {
+    return copiedFrameBytes;
   }
 
   /** Returns how often the processes of this machine have counted {@code eventName}. */

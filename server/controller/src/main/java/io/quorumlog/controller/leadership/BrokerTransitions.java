@@ -1,5 +1,7 @@
 package io.quorumlog.controller.leadership;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
@@ -25,10 +27,14 @@ import org.jspecify.annotations.Nullable;
  * cost is proportional to the number of replicas on those brokers.
  */
 public final class BrokerTransitions {
+  /** Bounds the time and the memory that each node needs to apply a batch. */
+  private static final int MAX_REPLICAS_PER_BATCH = 100_000;
+
   private final ClusterImage image;
   private final ChangeBatch batch;
   private final LeaderSelector selector;
-  private final IntSet changedBrokerIds = new IntAVLTreeSet();
+  private final Int2ObjectMap<List<PartitionId>> partitionsByChangedBrokerId = new Int2ObjectAVLTreeMap<>();
+private int replicaCount;
 
   /** The brokers that are active after this batch. */
   private final IntSet activeBrokerIds = new IntOpenHashSet();
@@ -114,6 +120,15 @@ public final class BrokerTransitions {
     diskExchange = new DiskExchange(previous.brokerId(), previousDisk, isBack);
   }
 
+  /** Returns whether further brokers belong in another batch. */
+  public boolean isFull() {
+    return replicaCount >= MAX_REPLICAS_PER_BATCH;
+  }
+
+  public int getBrokerCount() {
+    return partitionsByChangedBrokerId.size();
+  }
+
   /** Returns the batch. Call it once. */
   public List<MetadataRecord> buildRecords() {
     return buildRecords(() -> {});
@@ -122,8 +137,8 @@ public final class BrokerTransitions {
   /** Like {@link #buildRecords()}, and runs {@code progressListener} after each partition. */
   public List<MetadataRecord> buildRecords(Runnable progressListener) {
     IntSet visitedBrokerIds = new IntOpenHashSet();
-    for (int brokerId : changedBrokerIds) {
-      for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
+    for (int brokerId : partitionsByChangedBrokerId.keySet()) {
+for (PartitionId partitionId : partitionsByChangedBrokerId.get(brokerId)) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
         if (computeMask(state, visitedBrokerIds) == 0) {
           updatePartition(partitionId, state);
@@ -139,7 +154,9 @@ public final class BrokerTransitions {
   }
 
   private void recordState(int brokerId, State state) {
-    changedBrokerIds.add(brokerId);
+    List<PartitionId> partitionIds = image.listPartitionsOfBroker(brokerId);
+partitionsByChangedBrokerId.put(brokerId, partitionIds);
+replicaCount += partitionIds.size();
     if (state == State.ACTIVE) {
       activeBrokerIds.add(brokerId);
     } else {

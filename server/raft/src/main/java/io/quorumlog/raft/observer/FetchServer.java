@@ -1,5 +1,7 @@
 package io.quorumlog.raft.observer;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -42,11 +44,8 @@ public final class FetchServer implements CommitListener {
   private static final int NO_OBSERVER_ID = -1;
   private static final long NO_RETAINED_OFFSET = Long.MAX_VALUE;
 
-  /**
-   * Larger responses are encoded into the connection: lagging observers each need another one, and
-   * their copies would fill the heap.
-   */
-  private static final int MAX_SHARED_BYTES = 64 * 1024;
+  /** The size of all responses that are copied into their connections, if every observer lags. */
+  private static final int MAX_TOTAL_COPIED_BYTES = 32 << 20;
 
   /** Receives what the observers report. */
   public interface Listener {
@@ -93,6 +92,9 @@ public final class FetchServer implements CommitListener {
 
   private long sharedOffset = -1;
 
+  /** The responses that observers are receiving whose only entry is too large for a copy each. */
+  private final Map<Long, byte[]> largeResponsesByOffset = new HashMap<>();
+
   /** Starts serving. {@code listener} is called on {@code listenerLoop}. */
   public FetchServer(
       NodeRuntime runtime, Settings settings, EventLoop listenerLoop, Listener listener) {
@@ -123,7 +125,8 @@ public final class FetchServer implements CommitListener {
     loop.execute(
         () -> {
           snapshot = newSnapshot;
-          entries.resetTo(newSnapshot.position());
+entries.resetTo(newSnapshot.position());
+largeResponsesByOffset.clear();
           answerFetches();
         });
   }
@@ -132,7 +135,11 @@ public final class FetchServer implements CommitListener {
   public void handleEntries(List<LogEntry> newEntries) {
     loop.execute(
         () -> {
+          int previousEpoch = getCommittedEpoch();
           newEntries.forEach(entries::appendEntry);
+          if (getCommittedEpoch() != previousEpoch) {
+            largeResponsesByOffset.clear();
+          }
           sharedOffset = -1;
           answerFetches();
         });
@@ -214,6 +221,7 @@ public final class FetchServer implements CommitListener {
         session.endTransfer();
       }
     }
+    largeResponsesByOffset.keySet().removeIf(offset -> sessions.stream().noneMatch(session -> session.fetch.offset() == offset));
     answerFetches();
   }
 
@@ -285,6 +293,13 @@ public final class FetchServer implements CommitListener {
       removeSession();
     }
 
+    @Override
+    public void handleWritable() {
+      if (waitingSessions.contains(this) && answerFetch()) {
+        waitingSessions.remove(this);
+      }
+    }
+
     private boolean isSameCluster() {
       return clusterId != null && clusterId.equals(observerClusterId);
     }
@@ -344,9 +359,9 @@ public final class FetchServer implements CommitListener {
       }
     }
 
-    /** Returns false if the fetch has to wait for a commit or for another transfer to end. */
+    /** Returns false if the fetch has to wait for a commit, for its connection, or for another transfer to end. */
     private boolean answerFetch() {
-      if (getCommittedEpoch() < fetch.minSourceEpoch()) {
+      if (getCommittedEpoch() < fetch.minSourceEpoch() || !connection.isWritable()) {
         return false;
       }
       if (fetch.offset() < entries.getStartOffset()) {
@@ -361,19 +376,22 @@ public final class FetchServer implements CommitListener {
 
     private void sendEntries(long offset) {
       if (offset != sharedOffset) {
-        List<LogEntry> batch = entries.readBatch(offset, maxMessageBytes);
+        int maxCopiedBytes = Math.min(maxMessageBytes, MAX_TOTAL_COPIED_BYTES / sessions.size());
+        List<LogEntry> batch = entries.readBatch(offset, maxCopiedBytes);
         var response = new Entries(getCommittedEpoch(), entries.getPosition(offset), batch);
         long endOffset = offset + batch.size();
-        if (endOffset < entries.getEndOffset()
-            || entries.getSizeBytes(offset, endOffset) > MAX_SHARED_BYTES) {
+        if (entries.getSizeBytes(offset, endOffset) > maxCopiedBytes) {
+          connection.sendSharedFrame(List.of(largeResponsesByOffset.computeIfAbsent(offset, _ -> FetchMessage.CODEC.encodeToBytes(response, connection.getFeatureLevel()))));
+          return;
+        }
+        if (endOffset < entries.getEndOffset()) {
           connection.sendMessage(FetchMessage.CODEC, response);
           return;
         }
         sharedOffset = offset;
         sharedResponse = FetchMessage.CODEC.encodeToBytes(response, connection.getFeatureLevel());
       }
-      byte[] bytes = sharedResponse;
-      connection.sendFrame(output -> output.writeBytes(bytes));
+      connection.sendSharedFrame(List.of(sharedResponse));
     }
 
     private boolean sendChunk() {
