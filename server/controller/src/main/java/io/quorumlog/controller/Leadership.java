@@ -184,13 +184,11 @@ final class Leadership {
                 ? SUSPECT_LEADER_COUNT
                 : context.tracker().getLeaderCount(brokerId);
     BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);
-    
+
     for (FencingDecision.Failure failure : decision.failures()) {
       BrokerRegistration broker =
           findIncarnation(failure.broker().brokerId(), failure.broker().brokerEpoch());
-      if (broker != null
-          && broker.state() != State.FENCED
-          && !transitions.isFull()) {
+      if (broker != null && broker.state() != State.FENCED && !transitions.isFull()) {
         LOG.warn(
             NodeEvent.FENCING_DECIDED.getMarker(),
             "Fencing broker {} with brokerEpoch={}: {}",
@@ -203,9 +201,7 @@ final class Leadership {
     }
     for (BrokerRegistration recovered : decision.recoveredBrokers()) {
       BrokerRegistration broker = findIncarnation(recovered.brokerId(), recovered.brokerEpoch());
-      if (broker != null
-          && broker.state() == State.FENCED
-          && !transitions.isFull()) {
+      if (broker != null && broker.state() == State.FENCED && !transitions.isFull()) {
         LOG.info(
             NodeEvent.UNFENCING_DECIDED.getMarker(),
             "Unfencing broker {} with brokerEpoch={}",
@@ -222,7 +218,8 @@ final class Leadership {
       LOG.info(
           NodeEvent.BROKER_CHANGE_APPENDED.getMarker(),
           "Following the change of {} brokers: {}",
-          transitions.getBrokerCount(), summary);
+          transitions.getBrokerCount(),
+          summary);
       pipeline.runAfterCommit(Leadership::logCommit);
     }
     context.runtime().countEvent("controller.fencing_batch");

@@ -149,15 +149,16 @@ class FencingTest {
   void boundsFencingBatchByReplicas() {
     var cluster = new ControlPlane(24, 3, 12);
     for (int index = 0; index < 15; index++) {
-cluster.waitForResult(cluster.startTopicCreation(cluster.getBroker(12), 10_000));
-}
-assertThat(cluster.getImage().getPartitionCount()).isGreaterThanOrEqualTo(150_000);
+      cluster.waitForResult(cluster.startTopicCreation(cluster.getBroker(12), 10_000));
+    }
+    assertThat(cluster.getImage().getPartitionCount()).isGreaterThanOrEqualTo(150_000);
     long batchCount = cluster.simulator.getEventCount("controller.fencing_batch");
 
     cluster.getBrokerMachines(1, 2, 3, 4).forEach(SimulatedMachine::losePower);
     cluster.waitUntil("the rack is fenced", 4000, () -> cluster.getFencingCount() == 4);
 
-    assertThat(cluster.simulator.getEventCount("controller.fencing_batch") - batchCount).isGreaterThanOrEqualTo(2);
+    assertThat(cluster.simulator.getEventCount("controller.fencing_batch") - batchCount)
+        .isGreaterThanOrEqualTo(2);
   }
 
   @Test

@@ -342,7 +342,7 @@ final class ClientConnection implements ConnectionHandler {
         idleSweepCount = 0;
         bufferedBytes -= response.heapBytes();
         oldest.bufferedResponse = null;
-        transport.sendSharedFrame(response.parts());
+        response.sender().accept(transport);
         sharedFrameBytes = transport.isWritable() ? 0 : response.heapBytes();
       }
       inFlightRequestBytes -= inFlightRequests.removeFirst().heapBytes;

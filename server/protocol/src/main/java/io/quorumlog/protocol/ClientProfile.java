@@ -14,6 +14,7 @@ final class ClientProfile {
   private boolean lastRequestWasEpochQuery;
 
   private long requestCount;
+  private long lastDataRequestNanos;
 
   ClientProfile(WrittenTopics writtenTopics) {
     this.writtenTopics = writtenTopics;
@@ -31,6 +32,14 @@ final class ClientProfile {
         && apiKey != ApiKeys.SASL_AUTHENTICATE) {
       requestCount++;
     }
+  }
+
+  /** Implements {@link RequestContext#getDataIdleNanos}. Must precede {@link #recordRequest}. */
+  long updateDataIdleNanos(ApiKeys apiKey, long nowNanos) {
+    if (requestCount == 0 || apiKey == ApiKeys.PRODUCE || apiKey == ApiKeys.FETCH) {
+      lastDataRequestNanos = nowNanos;
+    }
+    return nowNanos - lastDataRequestNanos;
   }
 
   boolean wasLastRequestEpochQuery() {

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.runtime.Connection;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -15,8 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One request's position in its connection's response order. */
 final class ClientRequest implements RequestContext {
-  /** An encoded response, for which the connection is charged {@code heapBytes}. */
-  record BufferedResponse(List<byte[]> parts, long heapBytes) {}
+  /**
+   * A response that {@code sender} passes to a writable transport. The connection is charged {@code
+   * heapBytes}.
+   */
+  record BufferedResponse(Consumer<Connection> sender, long heapBytes) {
+    BufferedResponse(List<byte[]> parts, long heapBytes) {
+      this(transport -> transport.sendSharedFrame(parts), heapBytes);
+    }
+  }
 
   private final ClientConnection connection;
   private final ApiStatistics statistics;
@@ -26,6 +35,7 @@ final class ClientRequest implements RequestContext {
   private @Nullable Runnable disconnectListener;
   private @Nullable Runnable leaderQueryListener;
   private final boolean isFirstRequest;
+  private final long dataIdleNanos;
   private boolean completed;
   private boolean suspendsReading;
   private boolean pipelined;
@@ -58,6 +68,7 @@ final class ClientRequest implements RequestContext {
     this.heapBytes = heapBytes;
     this.followsEpochQuery = followsEpochQuery;
     isFirstRequest = connection.getProfile().getRequestCount() == 0;
+    dataIdleNanos = connection.getProfile().updateDataIdleNanos(header.apiKey(), startNanos);
   }
 
   @Override
@@ -163,10 +174,9 @@ final class ClientRequest implements RequestContext {
   @Override
   public void sendSharedResponse(List<byte[]> parts, long ownBytes) {
     if (markCompleted()) {
-      ByteBuf responseHeader = Unpooled.buffer();
-      header.writeResponseHeader(responseHeader);
+
       List<byte[]> frameParts = new ArrayList<>(parts.size() + 1);
-      frameParts.add(ByteBufUtil.getBytes(responseHeader));
+      frameParts.add(encodeResponseHeader());
       frameParts.addAll(parts);
       statistics
           .responseBytes()
@@ -174,6 +184,26 @@ final class ClientRequest implements RequestContext {
       connection.bufferResponse(
           this, new BufferedResponse(frameParts, ownBytes + (long) Integer.BYTES * parts.size()));
     }
+  }
+
+  @Override
+  public void sendStreamedResponse(int sizeBytes, Iterator<byte[]> parts, long ownBytes) {
+    if (markCompleted()) {
+      byte[] responseHeader = encodeResponseHeader();
+      int frameBytes = Math.addExact(responseHeader.length, sizeBytes);
+      statistics.responseBytes().addAndGet(frameBytes);
+      connection.bufferResponse(
+          this,
+          new BufferedResponse(
+              transport -> transport.sendStreamedFrame(frameBytes, responseHeader, parts),
+              ownBytes));
+    }
+  }
+
+  private byte[] encodeResponseHeader() {
+    ByteBuf responseHeader = Unpooled.buffer();
+    header.writeResponseHeader(responseHeader);
+    return ByteBufUtil.getBytes(responseHeader);
   }
 
   @Override
@@ -255,6 +285,11 @@ final class ClientRequest implements RequestContext {
   @Override
   public boolean isFirstRequest() {
     return isFirstRequest;
+  }
+
+  @Override
+  public long getDataIdleNanos() {
+    return dataIdleNanos;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.quorumlog.protocol;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -127,6 +128,14 @@ public interface RequestContext {
     return true;
   }
 
+  /**
+   * Returns the time from the connection's last Produce or Fetch, or else from its first request,
+   * to this request.
+   */
+  default long getDataIdleNanos() {
+    return Long.MAX_VALUE;
+  }
+
   /** Closes the connection once the response to this request has been sent. */
   default void closeAfterResponse(String reason) {}
 
@@ -150,6 +159,14 @@ public interface RequestContext {
    */
   default void sendSharedResponse(List<byte[]> parts, long ownBytes) {
     sendEncodedResponse(output -> parts.forEach(output::writeBytes));
+  }
+
+  /**
+   * Sends a response body of {@code sizeBytes}, whose {@code parts} are produced on the loop as the
+   * client reads them. The connection is charged {@code ownBytes} meanwhile.
+   */
+  default void sendStreamedResponse(int sizeBytes, Iterator<byte[]> parts, long ownBytes) {
+    sendEncodedResponse(output -> parts.forEachRemaining(output::writeBytes));
   }
 
   /** Returns the size that the broker's free memory allows for a response that may be shortened. */

@@ -5,6 +5,7 @@ import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.WireCodec;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -43,6 +44,15 @@ public interface Connection {
   /** Sends a frame that has only its level. */
   default void sendEmptyMessage() {
     sendFrame(output -> MessageLevels.writeLevel(output, getFeatureLevel()));
+  }
+
+  /**
+   * Like {@link #sendSharedFrame}, for a {@code header} and {@code parts} that are produced as the
+   * peer reads them. Together they have {@code frameBytes}. Requires a writable connection of a
+   * client.
+   */
+  default void sendStreamedFrame(int frameBytes, byte[] header, Iterator<byte[]> parts) {
+    sendFrame(output -> parts.forEachRemaining(output.writeBytes(header)::writeBytes));
   }
 
   /** Sends {@code message} as one frame. */

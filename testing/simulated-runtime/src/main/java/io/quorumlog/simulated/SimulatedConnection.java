@@ -1,6 +1,5 @@
 package io.quorumlog.simulated;
 
-import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Endpoint;
@@ -12,6 +11,7 @@ import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.Service;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -32,7 +32,7 @@ public final class AdminSettings {
           64L << 20,
           0,
           Long.MAX_VALUE,
-          "The memory for the encoded topics of Metadata responses, lowered to fit the JVM. 200,000 partitions take about 9 MiB.");
+          "The memory for the encoded topics of Metadata responses, lowered to fit the JVM. 200,000 partitions take about 9 MiB. A larger response is encoded as its client reads it.");
 
   public static final Setting<Integer> LARGE_RESPONSE_PARTITION_COUNT =
       Setting.ofInt(

@@ -17,10 +17,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link ClusterDescription} of the local image for each listener. */
 final class BrokerDirectory {
+  /** Twice the time for which a default consumer's Fetch waits. */
+  private static final long MAX_DATA_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final NodeRuntime runtime;
   private final int brokerId;
   private final MetadataView view;
@@ -48,6 +53,9 @@ final class BrokerDirectory {
    * a broker that it is connected to and reconnects to a leader that it knows, so it takes both to
    * make it ask elsewhere. The first request of a connection gets the leaders unless this broker is
    * one of them, so that a new client can read committed records during a controller outage.
+   *
+   * <p>A new or busy connection stays open if this broker can still serve one of the partitions.
+   * Its client would only reconnect, and kcat exits when it has no connection left.
    */
   Map<UUID, IntSet> selectWithheldLeaders(RequestContext context, Collection<TopicImage> topics) {
     Map<UUID, IntSet> unconfirmed = replicas.findUnconfirmedPartitions();
@@ -57,8 +65,22 @@ final class BrokerDirectory {
       return Map.of();
     }
     runtime.countEvent("admin.leaders_withheld");
-    context.closeAfterResponse("no controller quorum confirms the leaders that it asked for");
+    if (context.getDataIdleNanos() > MAX_DATA_IDLE_NANOS
+        || replicas.isIsolated()
+        || topics.stream()
+            .noneMatch(
+                topic ->
+                    hasConfirmedReplica(
+                        topic, unconfirmed.getOrDefault(topic.getId(), IntSet.of())))) {
+      context.closeAfterResponse("no controller quorum confirms the leaders that it asked for");
+    }
     return unconfirmed;
+  }
+
+  private boolean hasConfirmedReplica(TopicImage topic, IntSet unconfirmedIndexes) {
+    return IntStream.range(0, topic.getPartitionCount())
+        .anyMatch(
+            index -> topic.hasReplica(index, brokerId) && !unconfirmedIndexes.contains(index));
   }
 
   private boolean withholdsLeader(

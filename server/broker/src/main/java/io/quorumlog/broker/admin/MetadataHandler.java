@@ -39,6 +39,11 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class MetadataHandler {
 
+  /** With three replicas. */
+  private static final int ENCODED_PARTITION_BYTES = 43;
+
+  private static final int ENCODED_TOPIC_BYTES = 64;
+
   private final MetadataView view;
   private final AdminForwarder controller;
   private final BrokerDirectory directory;
@@ -53,6 +58,9 @@ final class MetadataHandler {
 
   /** Used only by tasks of {@link #worker}. */
   private final MetadataEncoder workerEncoder;
+
+  private final LongSupplier workerCacheBytes;
+  private final MetadataStreams streams;
 
   MetadataHandler(
       NodeRuntime runtime,
@@ -82,7 +90,9 @@ final class MetadataHandler {
                 configuredBytes,
                 runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.METADATA_RESPONSES));
     loopEncoder = new MetadataEncoder(() -> cacheBytes.getAsLong() / 5);
-    workerEncoder = new MetadataEncoder(() -> cacheBytes.getAsLong() * 4 / 5);
+    workerCacheBytes = () -> cacheBytes.getAsLong() * 4 / 5;
+    workerEncoder = new MetadataEncoder(workerCacheBytes);
+    streams = new MetadataStreams(view, worker);
   }
 
   void handleRequest(MetadataRequestData request, RequestContext context) {
@@ -243,6 +253,13 @@ final class MetadataHandler {
         };
     if (selection.partitionCount() + selection.errors().size() < largeResponsePartitionCount) {
       sendParts(context, encoding.apply(loopEncoder));
+    } else if (ENCODED_PARTITION_BYTES * selection.partitionCount()
+            + (long) ENCODED_TOPIC_BYTES * selection.topics().size()
+        > Math.min(workerCacheBytes.getAsLong(), context.getMaxResponseBytes() / 2)) {
+      streams.sendResponse(
+          context,
+          new MetadataSlices.Contents(
+              version, cluster, selection, withheldLeaders, reportedAccess, clusterOperations));
     } else {
       worker.submitTask(
           context, () -> encoding.apply(workerEncoder), parts -> sendParts(context, parts));

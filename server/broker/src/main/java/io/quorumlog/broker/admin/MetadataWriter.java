@@ -73,6 +73,32 @@ final class MetadataWriter {
     return new TopicBytes(ByteBufUtil.getBytes(writer.output), writer.leaderlessCount);
   }
 
+  /**
+   * Returns the partitions from {@code startIndex} to {@code endIndex}, exclusive, with the start
+   * or the end of the topic if they reach it.
+   */
+  static TopicBytes encodeTopicSlice(
+      short version,
+      TopicImage topic,
+      int startIndex,
+      int endIndex,
+      IntSet liveBrokerIds,
+      IntSet withheldIndexes) {
+    var writer = new MetadataWriter(version);
+    if (startIndex == 0) {
+      writer.writeTopicStart(
+          Errors.NONE, topic.getName(), topic.getId(), topic.getPartitionCount());
+    }
+    for (int index = startIndex; index < endIndex; index++) {
+      writer.writePartition(
+          index, topic.getPartition(index), liveBrokerIds, withheldIndexes.contains(index));
+    }
+    if (endIndex == topic.getPartitionCount()) {
+      writer.writeTopicEnd();
+    }
+    return new TopicBytes(ByteBufUtil.getBytes(writer.output), writer.leaderlessCount);
+  }
+
   static byte[] encodeTopicError(short version, Errors error, @Nullable String name, UUID topicId) {
     var writer = new MetadataWriter(version);
     writer.writeTopicStart(error, name == null && version < 12 ? "" : name, topicId, 0);

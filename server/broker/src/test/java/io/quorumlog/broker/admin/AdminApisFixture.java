@@ -183,6 +183,12 @@ final class AdminApisFixture {
                   ByteBufWriter.writeMessage(responseBytes, (ApiMessage) arguments[0], apiVersion);
                   return completions.add("sent");
                 },
+                "sendSharedResponse",
+                arguments -> {
+                  ((List<?>) arguments[0]).forEach(part -> responseBytes.writeBytes((byte[]) part));
+                  return completions.add(
+                      (long) arguments[1] > maxResponseBytes ? "closed" : "sent");
+                },
                 "sendEncodedResponse",
                 arguments -> {
                   invokeCallback(arguments[0], responseBytes);

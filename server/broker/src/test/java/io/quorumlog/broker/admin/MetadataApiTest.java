@@ -116,6 +116,23 @@ class MetadataApiTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(shorts = {0, 8, 13})
+  void answersWithResponseAboveTheClientMemory(short version) {
+    var spacious = new AdminApisFixture(Map.of());
+    broker.maxResponseBytes = 20_000;
+    for (AdminApisFixture fixture : List.of(broker, spacious)) {
+      fixture.createTopic(new UUID(5, 5), "large", 1300);
+      fixture.applyRecords(new ChangeBroker(1, State.FENCED, 0, false));
+    }
+    MetadataRequestData request =
+        createRequest("large", "a b", "orders").setIncludeTopicAuthorizedOperations(version >= 8);
+
+    assertThat(broker.sendRequest(request, version, MetadataResponseData.class))
+        .isNotNull()
+        .isEqualTo(spacious.sendRequest(request, version, MetadataResponseData.class));
+  }
+
   @Test
   void findsTopicsById() {
     var request =

@@ -1,7 +1,5 @@
 package io.quorumlog.controller.leadership;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
@@ -12,7 +10,8 @@ import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryHistory;
 import io.quorumlog.metadata.RecoveryHistory.ReplacedDisk;
-import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -33,8 +32,9 @@ public final class BrokerTransitions {
   private final ClusterImage image;
   private final ChangeBatch batch;
   private final LeaderSelector selector;
-  private final Int2ObjectMap<List<PartitionId>> partitionsByChangedBrokerId = new Int2ObjectAVLTreeMap<>();
-private int replicaCount;
+  private final Int2ObjectMap<List<PartitionId>> partitionsByChangedBrokerId =
+      new Int2ObjectAVLTreeMap<>();
+  private int replicaCount;
 
   /** The brokers that are active after this batch. */
   private final IntSet activeBrokerIds = new IntOpenHashSet();
@@ -138,7 +138,7 @@ private int replicaCount;
   public List<MetadataRecord> buildRecords(Runnable progressListener) {
     IntSet visitedBrokerIds = new IntOpenHashSet();
     for (int brokerId : partitionsByChangedBrokerId.keySet()) {
-for (PartitionId partitionId : partitionsByChangedBrokerId.get(brokerId)) {
+      for (PartitionId partitionId : partitionsByChangedBrokerId.get(brokerId)) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
         if (computeMask(state, visitedBrokerIds) == 0) {
           updatePartition(partitionId, state);
@@ -155,8 +155,8 @@ for (PartitionId partitionId : partitionsByChangedBrokerId.get(brokerId)) {
 
   private void recordState(int brokerId, State state) {
     List<PartitionId> partitionIds = image.listPartitionsOfBroker(brokerId);
-partitionsByChangedBrokerId.put(brokerId, partitionIds);
-replicaCount += partitionIds.size();
+    partitionsByChangedBrokerId.put(brokerId, partitionIds);
+    replicaCount += partitionIds.size();
     if (state == State.ACTIVE) {
       activeBrokerIds.add(brokerId);
     } else {

@@ -1,7 +1,5 @@
 package io.quorumlog.raft.observer;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -27,8 +25,10 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
@@ -125,8 +125,8 @@ public final class FetchServer implements CommitListener {
     loop.execute(
         () -> {
           snapshot = newSnapshot;
-entries.resetTo(newSnapshot.position());
-largeResponsesByOffset.clear();
+          entries.resetTo(newSnapshot.position());
+          largeResponsesByOffset.clear();
           answerFetches();
         });
   }
@@ -221,7 +221,10 @@ largeResponsesByOffset.clear();
         session.endTransfer();
       }
     }
-    largeResponsesByOffset.keySet().removeIf(offset -> sessions.stream().noneMatch(session -> session.fetch.offset() == offset));
+    largeResponsesByOffset
+        .keySet()
+        .removeIf(
+            offset -> sessions.stream().noneMatch(session -> session.fetch.offset() == offset));
     answerFetches();
   }
 
@@ -359,7 +362,10 @@ largeResponsesByOffset.clear();
       }
     }
 
-    /** Returns false if the fetch has to wait for a commit, for its connection, or for another transfer to end. */
+    /**
+     * Returns false if the fetch has to wait for a commit, for its connection, or for another
+     * transfer to end.
+     */
     private boolean answerFetch() {
       if (getCommittedEpoch() < fetch.minSourceEpoch() || !connection.isWritable()) {
         return false;
@@ -381,7 +387,13 @@ largeResponsesByOffset.clear();
         var response = new Entries(getCommittedEpoch(), entries.getPosition(offset), batch);
         long endOffset = offset + batch.size();
         if (entries.getSizeBytes(offset, endOffset) > maxCopiedBytes) {
-          connection.sendSharedFrame(List.of(largeResponsesByOffset.computeIfAbsent(offset, _ -> FetchMessage.CODEC.encodeToBytes(response, connection.getFeatureLevel()))));
+          connection.sendSharedFrame(
+              List.of(
+                  largeResponsesByOffset.computeIfAbsent(
+                      offset,
+                      _ ->
+                          FetchMessage.CODEC.encodeToBytes(
+                              response, connection.getFeatureLevel()))));
           return;
         }
         if (endOffset < entries.getEndOffset()) {

@@ -1,37 +1,34 @@
 package io.quorumlog.runtime.system;
 
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Iterator;
 
 /** One connection's position in a frame whose parts other connections send too. */
 final class SharedFrame {
-  private final List<byte[]> parts;
-  private int partIndex;
+  private final Iterator<byte[]> laterParts;
+  private byte[] part;
   private int partPosition;
 
   /** {@code start} has the connection's earlier output and the frame's length. */
-  SharedFrame(byte[] start, List<byte[]> sharedParts) {
-    parts = new ArrayList<>(sharedParts.size() + 1);
-    parts.add(start);
-    parts.addAll(sharedParts);
+  SharedFrame(byte[] start, Iterator<byte[]> laterParts) {
+    this.part = start;
+    this.laterParts = laterParts;
   }
 
   boolean isFinished() {
-    return partIndex == parts.size();
+    return partPosition == part.length && !laterParts.hasNext();
   }
 
   /** Fills the capacity of {@code chunk} with the next bytes, as far as there are any. */
   void copyNextBytes(ByteBuf chunk) {
     while (!isFinished() && chunk.isWritable()) {
-      byte[] part = parts.get(partIndex);
+      if (partPosition == part.length) {
+        part = laterParts.next();
+        partPosition = 0;
+      }
       int sizeBytes = Math.min(part.length - partPosition, chunk.writableBytes());
       chunk.writeBytes(part, partPosition, sizeBytes);
       partPosition += sizeBytes;
-      if (partPosition == part.length) {
-        partIndex++;
-        partPosition = 0;
-      }
     }
   }
 }

@@ -11,6 +11,7 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.ConnectionHandler.CloseReason;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -220,8 +221,24 @@ final class SystemConnection implements Connection {
     }
     if (frameBytes <= SHARED_CHUNK_BYTES || !isWritable()) {
       Connection.super.sendSharedFrame(parts);
-      return;
+    } else {
+      startSharedFrame(
+          frameBytes,
+          new byte[0],
+          (isClient ? parts : FrameChecksum.copyWithChecksum(parts)).iterator());
     }
+  }
+
+  @Override
+  public void sendStreamedFrame(int frameBytes, byte[] header, Iterator<byte[]> parts) {
+    if (!isClient || !isWritable()) {
+      throw new IllegalStateException(
+          "a streamed frame with isClient=%b and isWritable=%b".formatted(isClient, isWritable()));
+    }
+    startSharedFrame(frameBytes, header, parts);
+  }
+
+  private void startSharedFrame(int frameBytes, byte[] header, Iterator<byte[]> parts) {
     ByteBuf start = output != null ? output : loop.getAllocator().directBuffer(Integer.BYTES);
     output = null;
     if (isClient) {
@@ -229,9 +246,7 @@ final class SystemConnection implements Connection {
     } else {
       FrameChecksum.writeHeader(start, frameBytes);
     }
-    sharedFrame =
-        new SharedFrame(
-            ByteBufUtil.getBytes(start), isClient ? parts : FrameChecksum.copyWithChecksum(parts));
+    sharedFrame = new SharedFrame(ByteBufUtil.getBytes(start.writeBytes(header)), parts);
     start.release();
     writable = false;
     loop.scheduleSharedChunk(this::writeSharedChunk, false);

@@ -33,6 +33,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,11 +48,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MovableChannelTest {
   private static final int MAX_FRAME_BYTES = 1 << 20;
 
+  private static final byte[] STREAMED_FRAME_REQUEST = {2, 7, 1, 8, 2, 8, 1, 8};
+  private static final int STREAMED_PART_COUNT = 100_000;
   private static final byte[] SHARED_FRAME_REQUEST =
       "send the shared parts".getBytes(StandardCharsets.UTF_8);
   private static final List<byte[]> SHARED_PARTS =
       IntStream.range(0, 500).mapToObj(MovableChannelTest::createPayload).toList();
 
+  private final AtomicLong producedPartCount = new AtomicLong();
   private final AtomicLong maxUnsentBytes = new AtomicLong();
   private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
   private final Set<String> callbackThreadNames = ConcurrentHashMap.newKeySet();
@@ -165,6 +169,22 @@ class MovableChannelTest {
     assertThat(maxUnsentBytes).hasValueLessThan(128 << 10);
   }
 
+  @Test
+  void producesStreamedFrameAsTheClientReads() throws IOException {
+    try (Socket socket = connect(endpoint)) {
+      writeFrame(socket, STREAMED_FRAME_REQUEST);
+      writeFrame(socket, new byte[] {7});
+      var input = new DataInputStream(socket.getInputStream());
+
+      assertThat(input.readInt()).isEqualTo(1 + STREAMED_PART_COUNT * 1000);
+      assertThat(input.readByte()).isEqualTo((byte) 9);
+      assertThat(producedPartCount).hasValueLessThan(STREAMED_PART_COUNT);
+      input.skipNBytes(STREAMED_PART_COUNT * 1000L);
+      assertThat(readFrame(socket)).containsExactly(7);
+    }
+    assertThat(maxUnsentBytes).hasValueLessThan(128 << 10);
+  }
+
   /** Returns 1 to 512 KiB of bytes, with as many small sizes as large ones. */
   private static byte[] createPayload(int seed) {
     Random random = new Random(seed);
@@ -199,7 +219,15 @@ class MovableChannelTest {
       if (!frame.isReadable()) {
         owner.execute(connection::close);
       }
-      if (frame.equals(Unpooled.wrappedBuffer(SHARED_FRAME_REQUEST))) {
+      if (frame.equals(Unpooled.wrappedBuffer(STREAMED_FRAME_REQUEST))) {
+        connection.sendStreamedFrame(
+            1 + STREAMED_PART_COUNT * 1000,
+            new byte[] {9},
+            Stream.generate(() -> new byte[1000])
+                .limit(STREAMED_PART_COUNT)
+                .peek(_ -> producedPartCount.incrementAndGet())
+                .iterator());
+      } else if (frame.equals(Unpooled.wrappedBuffer(SHARED_FRAME_REQUEST))) {
         connection.sendSharedFrame(SHARED_PARTS);
       } else {
         connection.sendFrame(output -> output.writeBytes(frame));

@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,39 @@ class UnconfirmedLeaderTest {
     scenario.getMachine(3).resume();
     scenario.runForMillis(1_000);
     scenario.produceValues("third");
+  }
+
+  /** kcat exits when it has no connection left. */
+  @Test
+  void keepsConnectionThatUsesHealthyPartitionOfAffectedTopic() {
+    var topic =
+        new CreatableTopic().setName("mixed").setNumPartitions(-1).setReplicationFactor((short) -1);
+    topic
+        .assignments()
+        .add(new CreatableReplicaAssignment().setPartitionIndex(0).setBrokerIds(List.of(1, 2)));
+    topic
+        .assignments()
+        .add(new CreatableReplicaAssignment().setPartitionIndex(1).setBrokerIds(List.of(1, 3)));
+    List<TopicPartition> partitions = scenario.cluster.createTopic(topic);
+    scenario.runForMillis(1_000);
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.getMachine(3).pause();
+    scenario.runForMillis(3_000);
+    SimulatedClient client = scenario.cluster.createClient(Duration.ofSeconds(3));
+
+    for (int round = 0; round < 5; round++) {
+      assertThat(findLeader(client, 1, partitions.getLast()).error())
+          .isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+      assertThat(scenario.getEventCount("protocol.closed_by_handler")).isZero();
+      scenario.<List<StoredRecord>>callClient(
+          callback -> client.fetchRecords(1, partitions.getFirst(), -1, 0, 1 << 20, callback));
+      scenario.runForMillis(500);
+    }
+
+    // A client that only waits for the other partition must ask elsewhere.
+    scenario.runForMillis(1_000);
+    findLeader(client, 1, partitions.getLast());
+    assertThat(scenario.getEventCount("protocol.closed_by_handler")).isOne();
   }
 
   @Test
