@@ -16,3 +16,15 @@ and continued after a node had returned with the wrong release. None of the alte
 - **Inactive nodes.** An upgrade refuses to begin, because they would block the level. A rollback restarts them first and together: they are probably what failed.
 
 A hook for systemd or Kubernetes cannot veto a stop, so the manual recommends `--restart-command`, and offers `safe-to-stop --wait` second.
+
+## Runs of the manual
+
+A model ran these once each, on eight cores of a machine with a load average of about 70 on 32. "0.7.0" was 0.6.0 built with levels 6 to 7 and no changed message.
+
+| Run | Result |
+|---|---|
+| fe1d4cc6 with 6 brokers and 20,000 records: full stop to 0.6.0, back, forward again, level 6 | Every record after each change of release. The group's offsets were intact at the end |
+| The same cluster to 0.7.0 and level 7, under kcat with idempotence | No failed send, 37,389 records each once. A rollback was then refused |
+| 0.6.0 with 24 brokers in two cells, under kcat: an upgrade interrupted at 8 of 27 nodes, a rollback, another interruption, a resumption, level 7 | No failed send, 62,990 records each once. The rollback took 21 s, and the resumption 49 s for 25 nodes in 15 steps |
+
+Not measured: 400 brokers, and the clients' stall at each step.

@@ -13,6 +13,7 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidUpdateVersionException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -37,6 +38,7 @@ public final class AdminCalls {
       case AuthorizationException cause ->
           "%s (the user of --command-config lacks an ACL; see docs/compatibility.md)"
               .formatted(cause.getMessage());
+      case InvalidUpdateVersionException cause -> String.valueOf(cause.getMessage());
       case null, default -> String.valueOf(failure.getCause());
     };
   }
