@@ -1,6 +1,7 @@
 package io.quorumlog.simulation;
 
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.check.History;
@@ -37,6 +38,7 @@ public final class ClusterBuilder {
   private int voterCount = 3;
   private int nonVoterCount;
   private int brokerCount = 3;
+  private int initialBrokerCount = Integer.MAX_VALUE;
   private int rackCount;
   private int brokersPerHost = 1;
 
@@ -88,6 +90,12 @@ public final class ClusterBuilder {
         : Topology.getRackName(Topology.getRackIndex(nodeNumber - 1, rackCount));
   }
 
+  /** Starts the further brokers only once this many have received the offsets topic. */
+  public ClusterBuilder initialBrokerCount(int count) {
+    initialBrokerCount = count;
+    return this;
+  }
+
   /** Sets a configuration key on every node. */
   public ClusterBuilder setting(String key, Object value) {
     settings.put(key, value.toString());
@@ -113,7 +121,14 @@ public final class ClusterBuilder {
             .toList();
     Topology topology = Topology.create(controllers, brokers, rackCount, brokersPerHost);
     var cluster = new SimulatedCluster(simulator, history, controllers, brokers, topology);
-    cluster.getNodes().forEach(ClusterNode::start);
+    controllers.forEach(ClusterNode::start);
+    brokers.stream().limit(initialBrokerCount).forEach(ClusterNode::start);
+    if (initialBrokerCount < brokerCount) {
+      cluster.waitUntil(
+          "the offsets topic exists",
+          () -> cluster.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME) != null);
+      brokers.stream().skip(initialBrokerCount).forEach(ClusterNode::start);
+    }
     cluster.waitUntilConverged();
     return cluster;
   }
@@ -155,7 +170,9 @@ public final class ClusterBuilder {
             .collect(Collectors.joining(","));
     return new Settings(settings)
         .withValue("controller.quorum.voters", voters)
-        .withValue("cluster.initial.broker.count", Integer.toString(brokerCount))
+        .withValue(
+            "cluster.initial.broker.count",
+            Integer.toString(Math.min(initialBrokerCount, brokerCount)))
         .withValue("node.id", Integer.toString(nodeId))
         .withValue("log.dirs", "/" + host);
   }

@@ -10,6 +10,7 @@ import io.quorumlog.controller.placement.BalanceLimits;
 import io.quorumlog.controller.placement.BrokerLocation;
 import io.quorumlog.controller.placement.Cells;
 import io.quorumlog.controller.placement.ClusterModel;
+import io.quorumlog.controller.placement.CoordinatorSpreader;
 import io.quorumlog.controller.placement.Hysteresis;
 import io.quorumlog.controller.placement.MovePlanner;
 import io.quorumlog.controller.placement.PartitionMove;
@@ -19,6 +20,7 @@ import io.quorumlog.controller.placement.ReplicaCapacity;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.load.LoadReport;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -30,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,7 +103,7 @@ public final class Balancer {
     if (!MoveStarts.isEnabled(image)) {
       queue.clearWaitingMoves();
       setState(State.PAUSED, "%s is false.".formatted(BrokerConfigs.BALANCER_ENABLED.key()));
-    } else if (history.isIdle() && queue.listMoves().isEmpty()) {
+    } else if (history.isIdle() && queue.listMoves().isEmpty() && findSpreader(image) == null) {
       setState(State.BALANCED, "No client traffic has been reported.");
     } else if (history.getSampleCount() >= MIN_SAMPLE_COUNT) {
       planOnModel(image, reports, brokerProblems, nowNanos, wallClockMillis);
@@ -158,6 +161,15 @@ public final class Balancer {
       // The model includes the dropped moves, so it is not planned on.
       return;
     }
+    CoordinatorSpreader spreader = blocker == null && moves.isEmpty() ? findSpreader(image) : null;
+    if (spreader != null) {
+      PlannedChange change = spreader.planChange(image, config, history::getRates);
+      if (!change.moves().isEmpty()) {
+        enqueueChange(image, change, wallClockMillis);
+        setState(State.MOVING, "Partitions are being moved.");
+        return;
+      }
+    }
     long copyRate =
         image
             .getBrokerConfigs()
@@ -189,6 +201,16 @@ public final class Balancer {
     } else {
       setState(State.BALANCED, "No move is worth its cost.");
     }
+  }
+
+  /** Returns null unless the offsets topic must be spread. */
+  private @Nullable CoordinatorSpreader findSpreader(ClusterImage image) {
+    TopicImage topic = image.getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    if (topic == null || MoveStarts.isManual(topic)) {
+      return null;
+    }
+    var spreader = new CoordinatorSpreader(topic, locations);
+    return spreader.isConcentrated() ? spreader : null;
   }
 
   private void enqueueChange(ClusterImage image, PlannedChange change, long wallClockMillis) {

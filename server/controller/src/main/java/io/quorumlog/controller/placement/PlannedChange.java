@@ -14,7 +14,9 @@ public record PlannedChange(
     /** Their topic has many more leaders than its traffic needs. */
     WIDE_TOPIC,
     /** Their followers are outside their leader's cell. */
-    OUTSIDE_CELL
+    OUTSIDE_CELL,
+    /** They hold groups, and the cluster has outgrown their brokers. */
+    COORDINATORS
   }
 
   public long sumCopiedBytes() {
