@@ -21,6 +21,9 @@ public final class FeatureLevels {
   /** The lowest level whose metadata image lists the latest deletions of topics. */
   public static final int RECORDS_TOPIC_DELETIONS = 5;
 
+  /** The lowest level at which a checkpoint writes one segment for each class of logs. */
+  public static final int SEGMENT_CLASSES = 6;
+
   /** The lowest level whose listed deletions have topic ids. */
   public static final int DELETED_TOPIC_IDS = 6;
 

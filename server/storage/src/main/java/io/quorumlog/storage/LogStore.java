@@ -29,6 +29,9 @@ public interface LogStore {
   /** Adopts the committed {@code clusterLevel} as a mutation, if that is a higher one. */
   void raiseFeatureLevel(int clusterLevel);
 
+  /** Sets the source that later checkpoints use. */
+  void setRetentionSource(RetentionSource source);
+
   /** Deletes a log. A later {@link #openLog} returns an empty one. */
   void deleteLog(PartitionId partitionId);
 

@@ -56,6 +56,7 @@ final class ReplicaLifecycle {
 
   void applyDelta(MetadataDelta delta) {
     ClusterImage image = delta.image();
+    environment.store().setRetentionSource(new ImageRetentionSource(image));
     if (brokerEpoch == ControllerSession.UNREGISTERED
         || environment.session().getBrokerEpoch() != brokerEpoch) {
       unassignedLogs.recordRemovals(delta);

@@ -10,6 +10,7 @@ import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.SegmentClasses;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -149,8 +150,8 @@ final class CompactionJob implements CleanerJob {
    */
   private boolean hasNewerCompactedSegment() {
     List<Segment> segments = context.segmentSet().getSegments();
-    return Segment.findFirstIndex(segments, getRangeNumber())
-        < Segment.findFirstIndex(segments, Extent.FIRST_PATCH_NUMBER);
+    return Segment.findFirstIndex(segments, SegmentClasses.UNCLASSIFIED, getRangeNumber())
+        < Segment.findFirstIndex(segments, SegmentClasses.UNCLASSIFIED, Extent.FIRST_PATCH_NUMBER);
   }
 
   private int writeBatch(PartitionId partitionId, ByteBuf batch) throws IOException {

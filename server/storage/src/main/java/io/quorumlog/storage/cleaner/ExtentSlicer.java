@@ -75,7 +75,8 @@ final class ExtentSlicer implements SegmentReader.BlockVisitor {
             ? extent.lastCheckpoint()
             : Math.min(extent.lastCheckpoint(), slicer.lastSegment.lastCheckpoint()),
         Math.max(1, slicer.sizeBytes),
-        slicer.maxTimestampMillis);
+        slicer.maxTimestampMillis,
+        extent.segmentClass());
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.quorumlog.storage.segment.CopiedSlice;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.SegmentClasses;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TombstoneState;
 import java.io.IOException;
@@ -411,7 +412,8 @@ final class LogCompaction {
             rangeNumber,
             rangeNumber,
             filtered.writerIndex(),
-            BatchHeader.getIndexedTimestamp(filtered, 0)));
+            BatchHeader.getIndexedTimestamp(filtered, 0),
+            SegmentClasses.UNCLASSIFIED));
     if (extents.size() > maxExtentCount) {
       Extent.mergeCheapestPair(
           extents, 0, (first, second) -> first.sizeBytes() + second.sizeBytes());

@@ -8,6 +8,7 @@ import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.SegmentClasses;
 import io.quorumlog.storage.state.TombstoneState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -132,6 +133,12 @@ public record RangePatch(
     }
     context.segmentSet().addSegment(segment);
     return new Extent(
-        fromOffset, endOffset, rangeNumber, rangeNumber, batches.writerIndex(), maxTimestampMillis);
+        fromOffset,
+        endOffset,
+        rangeNumber,
+        rangeNumber,
+        batches.writerIndex(),
+        maxTimestampMillis,
+        SegmentClasses.UNCLASSIFIED);
   }
 }

@@ -5,6 +5,7 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.Extent;
+import io.quorumlog.storage.state.SegmentClasses;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +43,18 @@ final class RewritePolicy {
   private static final double MAX_WRITE_AMPLIFICATION = 2.6;
 
   /**
+   * Merges may always add this fraction of the checkpoints' cost. Under light load the padding of
+   * the WAL alone exceeds {@link #MAX_WRITE_AMPLIFICATION}, and that is where logs are sparse.
+   */
+  private static final int MIN_CREDIT_DIVISOR = 8;
+
+  /** A merge makes its largest input at least this many times larger. */
+  private static final double MIN_GROWTH_FACTOR = 1.5;
+
+  /** Sparse segments grow from kilobytes to the segment size, so they take larger steps. */
+  private static final double MIN_SPARSE_GROWTH_FACTOR = 4;
+
+  /**
    * Merges may write {@code log.checkpoint.bytes} more in this time. A nearly idle store exceeds
    * any ratio by padding alone, and would otherwise keep a tiny segment of every checkpoint.
    */
@@ -74,7 +87,10 @@ final class RewritePolicy {
   void recordCheckpoint(CheckpointCost cost) {
     long unusedBytes = (long) (MAX_WRITE_AMPLIFICATION * cost.storedBytes()) - cost.writtenBytes();
     long idleBytes = checkpointBytes * cost.elapsedMillis() / IDLE_ALLOWANCE_PERIOD_MILLIS;
-    creditBytes = Math.min(2L * segmentBytes, creditBytes + Math.max(0, unusedBytes));
+    creditBytes =
+        Math.min(
+            2L * segmentBytes,
+            creditBytes + Math.max(cost.writtenBytes() / MIN_CREDIT_DIVISOR, unusedBytes));
     allowanceBytes = Math.min(2L * segmentBytes, allowanceBytes + idleBytes);
   }
 
@@ -94,11 +110,10 @@ final class RewritePolicy {
     BitSet excludedIndexes = new BitSet();
     for (Extent extent : compactionInputs) {
       excludedIndexes.set(
-          Segment.findFirstIndex(segments, extent.firstCheckpoint()),
-          Segment.findEndIndex(segments, extent));
+          Segment.findFirstIndex(segments, extent), Segment.findEndIndex(segments, extent));
     }
     List<Segment> inputs =
-        selectSparseSegments(segments, excludedIndexes, availableBytes, maxMergeBytes, urgency);
+        selectPartlyDeadSegments(segments, excludedIndexes, availableBytes, maxMergeBytes, urgency);
     if (inputs.isEmpty()) {
       inputs = selectMerge(segments, excludedIndexes, maxMergeBytes);
       allowanceBytes -= Math.max(0, sumOutputBytes(inputs) - creditBytes);
@@ -115,7 +130,11 @@ final class RewritePolicy {
             ? segmentBytes
             : Math.min(segmentBytes, storeBytes) / SMALL_SEGMENT_DIVISOR;
     List<Segment> inputs =
-        selectSmallSegments(segments, excludedIndexes, Math.min(maxMergedBytes, availableBytes));
+        selectSmallSegments(
+            segments,
+            excludedIndexes,
+            Math.min(maxMergedBytes, availableBytes),
+            Math.min(segmentBytes, availableBytes));
     return sumOutputBytes(inputs) <= creditBytes + allowanceBytes ? inputs : List.of();
   }
 
@@ -125,7 +144,7 @@ final class RewritePolicy {
         .sum();
   }
 
-  private List<Segment> selectSparseSegments(
+  private List<Segment> selectPartlyDeadSegments(
       List<Segment> segments,
       BitSet excludedIndexes,
       long availableBytes,
@@ -177,22 +196,27 @@ final class RewritePolicy {
   }
 
   /**
-   * Returns the run that copies the least per removed segment. No input exceeds two thirds of the
-   * output, so the number of times that a byte is copied is logarithmic in the segment size.
+   * Returns the run that copies the least per removed segment. Each merge grows its inputs by a
+   * factor, so the number of times that a byte is copied is logarithmic in the segment size.
+   *
+   * @param maxDenseBytes limits the output, except in a sparse class
    */
   private List<Segment> selectSmallSegments(
-      List<Segment> segments, BitSet excludedIndexes, long maxBytes) {
+      List<Segment> segments, BitSet excludedIndexes, long maxDenseBytes, long maxSparseBytes) {
     long[] sizesBytes = new long[segments.size()];
     for (int index = 0; index < sizesBytes.length; index++) {
       Segment segment = segments.get(index);
       sizesBytes[index] =
           usage.isRewritable(segment) && !excludedIndexes.get(index)
               ? Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, usage.getLiveBytes(segment))
-              : maxBytes + 1;
+              : segmentBytes + 1L;
     }
     List<Segment> best = List.of();
     long bestCost = Long.MAX_VALUE;
     for (int first = 0; first < segments.size(); first++) {
+      boolean isSparse = SegmentClasses.isSparse(segments.get(first).segmentClass());
+      long maxBytes = isSparse ? maxSparseBytes : maxDenseBytes;
+      double growthFactor = isSparse ? MIN_SPARSE_GROWTH_FACTOR : MIN_GROWTH_FACTOR;
       long totalBytes = 0;
       long largestBytes = 0;
       for (int last = first; last < Math.min(segments.size(), first + MAX_INPUT_COUNT); last++) {
@@ -201,7 +225,7 @@ final class RewritePolicy {
         if (totalBytes > maxBytes || !segments.get(last).canMergeWith(segments.get(first))) {
           break;
         }
-        if (3 * largestBytes <= 2 * totalBytes && totalBytes / (last - first) < bestCost) {
+        if (growthFactor * largestBytes <= totalBytes && totalBytes / (last - first) < bestCost) {
           bestCost = totalBytes / (last - first);
           best = segments.subList(first, last + 1);
         }

@@ -1,8 +1,8 @@
 package io.quorumlog.storage.cleaner;
 
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.cleaner.LiveBlockMerge.InputBlock;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.segment.Segment;
@@ -10,24 +10,32 @@ import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the live blocks of adjacent segments into one segment with the union of their ranges. */
 final class SegmentRewrite implements CleanerJob {
-  private record InputBlock(Segment segment, SegmentBlock block) {}
 
   private final CleanerContext context;
   private final List<Segment> inputs;
-  private final List<InputBlock> blocks = new ArrayList<>();
+  private final Map<Segment, BitSet> liveEntriesBySegment = new LinkedHashMap<>();
+
+  /** What remains to copy of the current partition. */
+  private final ArrayDeque<InputBlock> pendingBlocks = new ArrayDeque<>();
+
   private final ByteBuffer window;
   private final int fileNumber;
   private @Nullable SegmentWriter writer;
-  private int copiedCount;
+  private @Nullable LiveBlockMerge merge;
+
+  /** The first of two passes copies the sparse partitions, and the second all others. */
+  private boolean isSparsePass = true;
+
+  private long copiedEndOffset;
   private boolean isFinished;
 
   SegmentRewrite(CleanerContext context, List<Segment> inputs, ByteBuffer window)
@@ -37,26 +45,9 @@ final class SegmentRewrite implements CleanerJob {
     this.window = window;
     this.fileNumber = context.segmentSet().allocateNumber();
     for (Segment segment : inputs) {
-      context
-          .usage()
-          .readLiveBlocks(context.reader(), segment)
-          .forEach(block -> blocks.add(new InputBlock(segment, block)));
+      liveEntriesBySegment.put(segment, context.usage().findLiveEntries(context.reader(), segment));
       isFinished |= !context.usage().isRewritable(segment);
     }
-    Map<PartitionId, Long> sizesByPartition =
-        blocks.stream()
-            .map(InputBlock::block)
-            .collect(
-                Collectors.groupingBy(
-                    SegmentBlock::partitionId, Collectors.summingLong(SegmentBlock::sizeBytes)));
-    // The sort is stable, so each partition's blocks stay in offset order.
-    blocks.sort(
-        Comparator.comparing(
-            input -> input.block().partitionId(),
-            Comparator.comparing(
-                    (PartitionId id) ->
-                        !SegmentWriter.isSparse(sizesByPartition.getOrDefault(id, 0L)))
-                .thenComparing(Comparator.naturalOrder())));
   }
 
   @Override
@@ -67,19 +58,36 @@ final class SegmentRewrite implements CleanerJob {
       return 0;
     }
     long copiedBytes = 0;
-    for (; copiedCount < blocks.size() && copiedBytes < maxBytes; copiedCount++) {
-      if (!copyBlock(blocks.get(copiedCount))) {
+    while (copiedBytes < maxBytes && !isFinished) {
+      InputBlock input = pendingBlocks.poll();
+      if (input == null) {
+        copiedBytes += selectNextPartition();
+      } else if (copyBlock(input)) {
+        // A small block still costs the read of a page.
+        copiedBytes += Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, input.block().sizeBytes());
+      } else {
         abortJob();
-        return copiedBytes;
       }
-      // A small block still costs the read of a page.
-      copiedBytes +=
-          Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, blocks.get(copiedCount).block().sizeBytes());
-    }
-    if (copiedCount == blocks.size()) {
-      replaceInputs();
     }
     return copiedBytes;
+  }
+
+  /** Queues the next partition's blocks or ends the pass, and returns the index bytes it read. */
+  private long selectNextPartition() throws IOException {
+    if (merge == null) {
+      merge = new LiveBlockMerge(context.reader(), liveEntriesBySegment);
+    }
+    List<InputBlock> blocks = merge.readNextPartition();
+    long sizeBytes = blocks.stream().mapToLong(input -> input.block().sizeBytes()).sum();
+    if (blocks.isEmpty() && isSparsePass) {
+      isSparsePass = false;
+      merge = null;
+    } else if (blocks.isEmpty()) {
+      replaceInputs();
+    } else if (SegmentWriter.isSparse(sizeBytes) == isSparsePass) {
+      pendingBlocks.addAll(blocks);
+    }
+    return (long) blocks.size() * SegmentBlock.ENCODED_BYTES;
   }
 
   @Override
@@ -115,6 +123,11 @@ final class SegmentRewrite implements CleanerJob {
     if (writer == null) {
       writer = context.createWriter(fileNumber, window);
     }
+    if (bytes.getLong(BatchHeader.BASE_OFFSET) != copiedEndOffset) {
+      // The offsets in between may be in another class, and no block may span such extents.
+      writer.finishBlock();
+    }
+    copiedEndOffset = block.endOffset();
     writer.indexBatch(
         block.partitionId(),
         block.endOffset(),
@@ -133,7 +146,10 @@ final class SegmentRewrite implements CleanerJob {
       Segment output =
           writer
               .finishSegment()
-              .withRange(inputs.getFirst().firstCheckpoint(), inputs.getLast().lastCheckpoint());
+              .withRange(
+                  inputs.getFirst().segmentClass(),
+                  inputs.getFirst().firstCheckpoint(),
+                  inputs.getLast().lastCheckpoint());
       writer.close();
       // The inputs must stay if the output cannot be completed.
       context.segmentSet().removeSegments(inputs);

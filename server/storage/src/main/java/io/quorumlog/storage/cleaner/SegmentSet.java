@@ -39,11 +39,11 @@ public final class SegmentSet {
   }
 
   boolean containsSegment(Segment segment) {
-    int index = Segment.findFirstIndex(segments, segment.firstCheckpoint());
+    int index = Segment.findFirstIndex(segments, segment.segmentClass(), segment.firstCheckpoint());
     return index < segments.size() && segments.get(index).equals(segment);
   }
 
-  /** Returns a view, sorted by checkpoint range. */
+  /** Returns a view, sorted by class and checkpoint range. */
   public List<Segment> getSegments() {
     return Collections.unmodifiableList(segments);
   }
@@ -55,7 +55,9 @@ public final class SegmentSet {
 
   public void addSegment(Segment segment) {
     growthBytes += segment.getFileBytes();
-    segments.add(Segment.findFirstIndex(segments, segment.firstCheckpoint()), segment);
+    segments.add(
+        Segment.findFirstIndex(segments, segment.segmentClass(), segment.firstCheckpoint()),
+        segment);
   }
 
   void removeSegments(List<Segment> obsoleteSegments) {
@@ -73,8 +75,7 @@ public final class SegmentSet {
     for (LogState log : logs) {
       for (Extent extent : log.extents) {
         uncoveredIndexes.clear(
-            Segment.findFirstIndex(segments, extent.firstCheckpoint()),
-            Segment.findEndIndex(segments, extent));
+            Segment.findFirstIndex(segments, extent), Segment.findEndIndex(segments, extent));
       }
     }
     removeSegments(uncoveredIndexes.stream().mapToObj(segments::get).toList());

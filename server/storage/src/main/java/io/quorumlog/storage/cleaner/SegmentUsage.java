@@ -13,13 +13,17 @@ import io.quorumlog.storage.state.TailIndex;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +43,18 @@ final class SegmentUsage {
   private final Map<Segment, Long> deadBytesBySegment = new HashMap<>();
   private final Set<Segment> unreadableSegments = new HashSet<>();
   private final Set<Segment> staleSegments = new LinkedHashSet<>();
+
+  /**
+   * The extent that contains the raised start offset of a log, until the scan of {@link
+   * #unscannedSegments} has met a live block of it. Later segments have lost nothing of that log.
+   */
+  private final Map<PartitionId, Extent> trimmedExtents = new HashMap<>();
+
+  private final NavigableSet<Segment> unscannedSegments =
+      new TreeSet<>(
+          Comparator.comparingInt(Segment::segmentClass)
+              .thenComparingInt(Segment::firstCheckpoint)
+              .thenComparingInt(Segment::fileNumber));
 
   /** Their indexes have bad sectors, which may recover, so each checkpoint makes them stale. */
   private final Set<Segment> partlyMeasuredSegments = new LinkedHashSet<>();
@@ -76,6 +92,7 @@ final class SegmentUsage {
   void recordCheckpoint() {
     List<Segment> segments = segmentSet.getSegments();
     BitSet staleIndexes = new BitSet();
+    BitSet trimmedIndexes = new BitSet();
     snapshots.forEach(
         (partitionId, snapshot) -> {
           LogState log = state.logs.get(partitionId);
@@ -83,13 +100,19 @@ final class SegmentUsage {
               log == null || log.tail != snapshot.tail() ? Long.MAX_VALUE : log.startOffset;
           for (Extent extent : snapshot.extents()) {
             if (startOffset > Math.max(snapshot.startOffset(), extent.startOffset())) {
-              staleIndexes.set(
-                  Segment.findFirstIndex(segments, extent.firstCheckpoint()),
-                  Segment.findEndIndex(segments, extent));
+              boolean isTrimmed = startOffset < extent.endOffset();
+              if (isTrimmed) {
+                trimmedExtents.put(partitionId, extent);
+              }
+              (isTrimmed ? trimmedIndexes : staleIndexes)
+                  .set(
+                      Segment.findFirstIndex(segments, extent),
+                      Segment.findEndIndex(segments, extent));
             }
           }
         });
     staleIndexes.stream().mapToObj(segments::get).forEach(staleSegments::add);
+    trimmedIndexes.stream().mapToObj(segments::get).forEach(unscannedSegments::add);
     staleSegments.addAll(partlyMeasuredSegments);
     partlyMeasuredSegments.clear();
     failedSegments.removeIf(segment -> !segmentSet.containsSegment(segment));
@@ -201,7 +224,7 @@ final class SegmentUsage {
   }
 
   boolean hasStaleSegments() {
-    return !staleSegments.isEmpty();
+    return !staleSegments.isEmpty() || !unscannedSegments.isEmpty();
   }
 
   /**
@@ -211,17 +234,35 @@ final class SegmentUsage {
   long measureStaleSegments(SegmentReader reader, long maxBytes) throws IOException {
     long readBytes = 0;
     while (readBytes < maxBytes && hasStaleSegments()) {
-      Segment segment = staleSegments.iterator().next();
+      boolean isScanning = !unscannedSegments.isEmpty();
+      Segment segment =
+          isScanning ? unscannedSegments.removeFirst() : staleSegments.iterator().next();
       if (!segmentSet.containsSegment(segment)) {
         staleSegments.remove(segment);
         continue;
       }
-      if (readLiveBlocks(reader, segment).isEmpty() && isRewritable(segment)) {
+      if (isScanning && trimmedExtents.values().stream().noneMatch(segment::overlapsExtent)) {
+        continue;
+      }
+      BitSet liveEntries =
+          findLiveEntries(
+              reader,
+              segment,
+              block -> {
+                Extent trimmed = trimmedExtents.get(block.partitionId());
+                if (isScanning && trimmed != null && segment.overlapsExtent(trimmed)) {
+                  trimmedExtents.remove(block.partitionId());
+                }
+              });
+      if (liveEntries.isEmpty() && isRewritable(segment)) {
         segmentSet.removeSegments(List.of(segment));
       }
       readBytes +=
           Math.max(
               Disk.UNCACHED_ALIGNMENT_BYTES, segment.getFileBytes() - segment.indexFileOffset());
+    }
+    if (unscannedSegments.isEmpty()) {
+      trimmedExtents.clear();
     }
     return readBytes;
   }
@@ -241,11 +282,17 @@ final class SegmentUsage {
   }
 
   /**
-   * Measures {@code segment} and returns its live blocks, which are complete if it is rewritable.
-   * Only the first of consecutive failures for {@code segment} throws, because that aborts all
-   * jobs.
+   * Measures {@code segment} and returns the indexes of its live entries, which are complete if it
+   * is rewritable. Only the first of consecutive failures for {@code segment} throws, because that
+   * aborts all jobs.
    */
-  List<SegmentBlock> readLiveBlocks(SegmentReader reader, Segment segment) throws IOException {
+  BitSet findLiveEntries(SegmentReader reader, Segment segment) throws IOException {
+    return findLiveEntries(reader, segment, _ -> {});
+  }
+
+  private BitSet findLiveEntries(
+      SegmentReader reader, Segment segment, Consumer<SegmentBlock> onLiveBlock)
+      throws IOException {
     long badSectorReadCount = reader.getBadSectorReadCount();
     List<@Nullable SegmentBlock> index;
     try {
@@ -257,7 +304,7 @@ final class SegmentUsage {
       if (failedSegments.add(segment)) {
         throw e;
       }
-      return List.of();
+      return new BitSet();
     }
     failedSegments.remove(segment);
     if (reader.getBadSectorReadCount() > badSectorReadCount) {
@@ -267,11 +314,12 @@ final class SegmentUsage {
     if (!unreadableBlocksBySegment.containsKey(segment)) {
       unreadableSegments.remove(segment);
     }
-    List<SegmentBlock> liveBlocks = new ArrayList<>();
+    BitSet liveEntries = new BitSet();
     SegmentBlock previous = null;
     boolean followsDamage = false;
     long liveBytes = 0;
-    for (SegmentBlock block : index) {
+    for (int entryIndex = 0; entryIndex < index.size(); entryIndex++) {
+      SegmentBlock block = index.get(entryIndex);
       if (block == null) {
         followsDamage = true;
         continue;
@@ -282,7 +330,8 @@ final class SegmentUsage {
       }
       previous = block;
       if (isBlockLive(state.logs.get(block.partitionId()), segment, block.endOffset())) {
-        liveBlocks.add(block);
+        liveEntries.set(entryIndex);
+        onLiveBlock.accept(block);
         liveBytes += block.sizeBytes();
       }
     }
@@ -294,7 +343,7 @@ final class SegmentUsage {
     } else {
       deadBytesBySegment.remove(segment);
     }
-    return liveBlocks;
+    return liveEntries;
   }
 
   /**

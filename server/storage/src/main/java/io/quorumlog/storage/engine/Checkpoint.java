@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param number counts the checkpoints; the segment and the tail file that one writes carry it
  * @param runningMillis the {@link RunningClock}
- * @param segments sorted by checkpoint range
+ * @param segments sorted by class and checkpoint range
  * @param tailFrames the copies of the batches that were uncommitted, sorted by position
  * @param logs sorted by partition
  */

@@ -1,10 +1,12 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.MemoryBudget;
+import io.quorumlog.storage.RetentionSource;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.cleaner.CheckpointCost;
 import io.quorumlog.storage.cleaner.SegmentSet;
@@ -20,6 +22,7 @@ import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.ExtentBudget;
 import io.quorumlog.storage.state.LogState;
+import io.quorumlog.storage.state.SegmentClasses;
 import io.quorumlog.storage.state.SnapshotState;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoreState;
@@ -256,10 +259,14 @@ final class CheckpointWriter {
         });
     spillProducersIfLarge(logs);
     producerFiles.expireFiles(cutoffMillis);
+    logs.values().forEach(CheckpointWriter::dropDeletedExtents);
     state.extentBudget = ExtentBudget.divideAmong(logs.values());
+    SortedMap<Integer, List<Map.Entry<PartitionId, LogState>>> logsByClass = classifyLogs(logs);
+    int fileCount = Math.max(1, logsByClass.size());
+    int fileNumber = segmentSet.allocateNumbers(fileCount);
 
     // Numbering continues from the checkpoint's number after a restart, so it must be the highest.
-    int number = segmentSet.allocateNumber();
+    int number = fileNumber + fileCount - 1;
     long storedBytes = 0;
     long writtenBytes = frames.stream().mapToLong(WalFrame::getDiskBytes).sum();
     List<WalFrame> tailFrames;
@@ -277,13 +284,17 @@ final class CheckpointWriter {
               skippedBatches.add(SkippedData.Batch.fromTail(partitionId, log, tailIndex, frame));
             }
           };
-      if (logs.values().stream().anyMatch(log -> countCommittedBatches(log) > 0)) {
-        Segment segment = writeSegment(number, logs, frames, reader, damageHandler);
+      for (var entry : logsByClass.entrySet()) {
+        Segment segment =
+            writeSegment(fileNumber++, entry.getValue(), frames, reader, damageHandler)
+                .withRange(entry.getKey(), number, number);
         segmentSet.addSegment(segment);
-        storedBytes = segment.indexFileOffset();
+        storedBytes += segment.indexFileOffset();
         writtenBytes += segment.getFileBytes();
+        entry.getValue().forEach(logEntry -> addExtent(logEntry.getValue(), segment));
       }
-      logs.values().forEach(log -> updateExtents(number, log));
+      logs.values()
+          .forEach(log -> log.extents = Extent.limitExtents(log.extents, getExtentLimit(log)));
       tailFrames = writeTailFile(number, logs, frames, reader, damageHandler);
       badSectorFileNames.addAll(files.getBadSectorFileNames());
     }
@@ -399,14 +410,41 @@ final class CheckpointWriter {
     return log.tail.findBatch(log.highWatermark);
   }
 
+  private static long sumCommittedBytes(LogState log) {
+    return log.tail.sumSizeBytes(0, countCommittedBatches(log));
+  }
+
+  /** Returns the logs with committed batches by the class of the segment that receives them. */
+  private SortedMap<Integer, List<Map.Entry<PartitionId, LogState>>> classifyLogs(
+      SortedMap<PartitionId, LogState> logs) {
+    RetentionSource source =
+        state.featureLevel >= FeatureLevels.SEGMENT_CLASSES
+            ? state.retentionSource
+            : RetentionSource.UNKNOWN;
+    SortedMap<Integer, List<Map.Entry<PartitionId, LogState>>> logsByClass = new TreeMap<>();
+    for (Map.Entry<PartitionId, LogState> entry : logs.entrySet()) {
+      LogState log = entry.getValue();
+      if (countCommittedBatches(log) > 0) {
+        int segmentClass =
+            SegmentClasses.selectClass(
+                log,
+                source.findRetention(entry.getKey().topicId()),
+                sumCommittedBytes(log),
+                getExtentLimit(log));
+        logsByClass.computeIfAbsent(segmentClass, _ -> new ArrayList<>()).add(entry);
+      }
+    }
+    return logsByClass;
+  }
+
   private Segment writeSegment(
-      int number,
-      SortedMap<PartitionId, LogState> logs,
+      int fileNumber,
+      List<Map.Entry<PartitionId, LogState>> logs,
       List<WalFrame> frames,
       FrameReader reader,
       BatchMover.DamageHandler damageHandler)
       throws IOException {
-    try (SegmentWriter writer = new SegmentWriter(disk, number, indexIntervalBytes, window)) {
+    try (SegmentWriter writer = new SegmentWriter(disk, fileNumber, indexIntervalBytes, window)) {
       writer.limitDiskUsage(minFreeBytes);
       if (frames.stream().mapToLong(WalFrame::getDiskBytes).sum() >= minOverlapBytes) {
         if (spareWindow == null) {
@@ -416,11 +454,10 @@ final class CheckpointWriter {
       }
       BatchMover mover = new BatchMover(frames, reader, writer, damageHandler);
       for (boolean isSparse : List.of(true, false)) {
-        for (Map.Entry<PartitionId, LogState> entry : logs.entrySet()) {
+        for (Map.Entry<PartitionId, LogState> entry : logs) {
           LogState log = entry.getValue();
-          int committedCount = countCommittedBatches(log);
-          if (SegmentWriter.isSparse(log.tail.sumSizeBytes(0, committedCount)) == isSparse) {
-            mover.addBatches(entry.getKey(), log, committedCount);
+          if (SegmentWriter.isSparse(sumCommittedBytes(log)) == isSparse) {
+            mover.addBatches(entry.getKey(), log, countCommittedBatches(log));
           }
         }
       }
@@ -429,32 +466,28 @@ final class CheckpointWriter {
     }
   }
 
-  /**
-   * Drops the extents below the start offset, and replaces the committed part of the tail with an
-   * extent.
-   */
-  private void updateExtents(int number, LogState log) {
+  private static void dropDeletedExtents(LogState log) {
     if (!log.extents.isEmpty() && log.extents.getFirst().endOffset() <= log.startOffset) {
       log.extents =
           log.extents.stream().filter(extent -> extent.endOffset() > log.startOffset).toList();
     }
+  }
+
+  /** Replaces the committed part of the tail, which {@code segment} holds, with an extent. */
+  private static void addExtent(LogState log, Segment segment) {
     TailIndex tail = log.tail;
     int committedCount = countCommittedBatches(log);
-    if (committedCount > 0) {
-      long maxTimestampMillis =
-          IntStream.range(0, committedCount).mapToLong(tail::getMaxTimestamp).max().orElseThrow();
-      Extent extent =
-          new Extent(
-              tail.getStartOffset(),
-              tail.getEndOffset(committedCount - 1),
-              number,
-              number,
-              tail.sumSizeBytes(0, committedCount),
-              maxTimestampMillis);
-      log.extents = Extent.appendExtent(log.extents, extent);
-      tail.removeFirst(committedCount);
-    }
-    log.extents = Extent.limitExtents(log.extents, getExtentLimit(log));
+    Extent extent =
+        new Extent(
+            tail.getStartOffset(),
+            tail.getEndOffset(committedCount - 1),
+            segment.firstCheckpoint(),
+            segment.lastCheckpoint(),
+            tail.sumSizeBytes(0, committedCount),
+            IntStream.range(0, committedCount).mapToLong(tail::getMaxTimestamp).max().orElseThrow(),
+            segment.segmentClass());
+    log.extents = Extent.appendExtent(log.extents, extent);
+    tail.removeFirst(committedCount);
   }
 
   private int getExtentLimit(LogState log) {

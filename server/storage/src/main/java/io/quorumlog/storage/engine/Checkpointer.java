@@ -9,6 +9,7 @@ import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.runtime.Worker;
+import io.quorumlog.storage.RetentionSource;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.cleaner.CleanerScheduler;
 import io.quorumlog.storage.cleaner.CompactionRequest;
@@ -149,6 +150,7 @@ final class Checkpointer {
   /** Obsolete files that a later checkpoint deletes, because a state snapshot was reading them. */
   private final List<String> pinnedObsoleteNames = new ArrayList<>();
 
+  private RetentionSource retentionSource = RetentionSource.UNKNOWN;
   private int failureCount;
   private boolean isDiskFullLogged;
 
@@ -233,6 +235,10 @@ final class Checkpointer {
     if (hasCleanerChanges) {
       requestEarlyCheckpoint();
     }
+  }
+
+  void setRetentionSource(RetentionSource source) {
+    retentionSource = source;
   }
 
   void requestFullProducerMerge() {
@@ -388,8 +394,10 @@ final class Checkpointer {
     StoreState state = snapshot;
     List<WalFrame> frames = state == null ? List.of() : wal.copyFrames();
     snapshot = null;
+    RetentionSource source = retentionSource;
     return () -> {
       CheckpointWriter current = getWriter();
+      current.getState().retentionSource = source;
       CheckpointWriter.Result result;
       try {
         if (state == null) {
@@ -401,6 +409,9 @@ final class Checkpointer {
       } catch (IOException e) {
         discardWorkerState(current, e);
         throw e;
+      } finally {
+        // The source may refer to a large object that the event loop replaces.
+        current.getState().retentionSource = RetentionSource.UNKNOWN;
       }
       if (cleaner == null) {
         cleaner = createCleaner(current);

@@ -24,6 +24,7 @@ import io.quorumlog.storage.wal.WalSector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -241,7 +242,10 @@ final class Recovery {
     List<Segment> damagedSegments = new ArrayList<>();
     Set<String> fileNames = new HashSet<>(disk.listFiles());
     int uncheckedCount = checkpoint.segments().size() - MAX_SIZE_CHECK_COUNT;
-    for (Segment segment : checkpoint.segments()) {
+    for (Segment segment :
+        checkpoint.segments().stream()
+            .sorted(Comparator.comparingInt(Segment::lastCheckpoint))
+            .toList()) {
       if (!fileNames.contains(segment.getFileName())
           || (uncheckedCount-- <= 0 && !hasExpectedSize(segment, files))) {
         damagedSegments.add(segment);

@@ -13,6 +13,7 @@ import io.quorumlog.runtime.Timer;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.RetentionSource;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.segment.Segment;
@@ -243,6 +244,11 @@ public final class WalLogStore implements LogStore {
       wal.appendEntry(WalEntry.Type.FEATURE_LEVEL, WalEntry.NO_PARTITION, level);
       wal.requestSync();
     }
+  }
+
+  @Override
+  public void setRetentionSource(RetentionSource source) {
+    checkpointer.setRetentionSource(source);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.quorumlog.storage.producer;
 
 import io.quorumlog.storage.segment.Segment;
+import io.quorumlog.storage.state.SegmentClasses;
 import io.quorumlog.storage.state.SpillState;
 import java.util.List;
 
@@ -17,8 +18,10 @@ public record ProducerFile(
 
   public List<Segment> listCopies() {
     return List.of(
-        new Segment(-number, number, number, indexFileOffset, blockCount),
-        new Segment(-number - 1, number, number, indexFileOffset, blockCount));
+        new Segment(
+            -number, number, number, indexFileOffset, blockCount, SegmentClasses.UNCLASSIFIED),
+        new Segment(
+            -number - 1, number, number, indexFileOffset, blockCount, SegmentClasses.UNCLASSIFIED));
   }
 
   public ProducerFile withLastSpillNumber(int spillNumber) {

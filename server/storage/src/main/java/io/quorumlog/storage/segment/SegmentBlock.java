@@ -24,7 +24,7 @@ public record SegmentBlock(
     int checksum,
     boolean isFirst,
     boolean isLast) {
-  static final int ENCODED_BYTES = 56;
+  public static final int ENCODED_BYTES = 56;
   private static final int CHECKED_BYTES = ENCODED_BYTES - Integer.BYTES;
 
   /** Returns whether a later entry of the segment may belong to {@code otherId}. */

@@ -5,6 +5,7 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.storage.file.FileNames;
+import io.quorumlog.storage.state.SegmentClasses;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -170,7 +171,12 @@ public final class SegmentWriter implements Closeable {
     writeWaiter.run();
     file.sync();
     return new Segment(
-        checkpointNumber, checkpointNumber, checkpointNumber, blockFileOffset, blocks.size());
+        checkpointNumber,
+        checkpointNumber,
+        checkpointNumber,
+        blockFileOffset,
+        blocks.size(),
+        SegmentClasses.UNCLASSIFIED);
   }
 
   /**

@@ -1,12 +1,15 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongBiFunction;
 
 /**
- * An offset range of one partition that lies in the segments of a range of checkpoints. {@link
- * ExtentBudget} bounds their number, so memory does not grow with the retained data.
+ * An offset range of one partition that lies in the segments of one class and of a range of
+ * checkpoints. {@link ExtentBudget} bounds their number, so memory does not grow with the retained
+ * data.
  */
 public record Extent(
     long startOffset,
@@ -14,7 +17,8 @@ public record Extent(
     int firstCheckpoint,
     int lastCheckpoint,
     long sizeBytes,
-    long maxTimestampMillis) {
+    long maxTimestampMillis,
+    @Since(FeatureLevels.SEGMENT_CLASSES) int segmentClass) {
   /**
    * The range numbers from here up to 0 belong to the segments of {@code RangePatch}es and of
    * compactions of unreadable logs, and all lower ones to compacted segments.
@@ -29,24 +33,32 @@ public record Extent(
     }
   }
 
-  /** Returns {@code extents} with the shortest pairs merged while they exceed {@code maxCount}. */
+  /**
+   * Returns {@code extents} with the shortest pairs of one class merged while they exceed {@code
+   * maxCount}.
+   */
   public static List<Extent> limitExtents(List<Extent> extents, int maxCount) {
-    // Only the extents after the last compacted or patched one have adjacent checkpoint ranges.
-    int fixedCount = extents.size();
-    while (fixedCount > 0 && extents.get(fixedCount - 1).firstCheckpoint >= 0) {
-      fixedCount--;
-    }
-    if (extents.size() - fixedCount <= maxCount) {
+    int suffixCount = selectMergeableSuffix(extents).size();
+    if (suffixCount <= maxCount) {
       return extents;
     }
     List<Extent> result = new ArrayList<>(extents);
-    while (result.size() - fixedCount > maxCount) {
+    for (int count = suffixCount; count > maxCount; count--) {
       mergeCheapestPair(
           result,
-          fixedCount,
+          extents.size() - suffixCount,
           (first, second) -> second.lastCheckpoint - (long) first.firstCheckpoint);
     }
     return List.copyOf(result);
+  }
+
+  /** Returns the extents after the last compacted or patched one, whose ranges are adjacent. */
+  static List<Extent> selectMergeableSuffix(List<Extent> extents) {
+    int index = extents.size();
+    while (index > 0 && extents.get(index - 1).firstCheckpoint >= 0) {
+      index--;
+    }
+    return extents.subList(index, extents.size());
   }
 
   /** Returns an immutable list of {@code extents} and then {@code added}. */
@@ -56,18 +68,26 @@ public record Extent(
     return List.of(result);
   }
 
-  /** Merges the adjacent pair, from {@code firstIndex} on, with the lowest {@code cost}. */
+  /**
+   * Merges the adjacent pair of one class, from {@code firstIndex} on, with the lowest {@code
+   * cost}, if there is one.
+   */
   public static void mergeCheapestPair(
       List<Extent> extents, int firstIndex, ToLongBiFunction<Extent, Extent> cost) {
-    int best = firstIndex;
-    for (int index = firstIndex + 1; index < extents.size() - 1; index++) {
-      if (cost.applyAsLong(extents.get(index), extents.get(index + 1))
-          < cost.applyAsLong(extents.get(best), extents.get(best + 1))) {
-        best = index;
+    int bestIndex = -1;
+    long bestCost = Long.MAX_VALUE;
+    for (int index = firstIndex; index < extents.size() - 1; index++) {
+      Extent first = extents.get(index);
+      Extent second = extents.get(index + 1);
+      if (first.segmentClass == second.segmentClass && cost.applyAsLong(first, second) < bestCost) {
+        bestIndex = index;
+        bestCost = cost.applyAsLong(first, second);
       }
     }
-    Extent second = extents.remove(best + 1);
-    extents.set(best, extents.get(best).mergeWith(second));
+    if (bestIndex >= 0) {
+      Extent second = extents.remove(bestIndex + 1);
+      extents.set(bestIndex, extents.get(bestIndex).mergeWith(second));
+    }
   }
 
   /** Returns whether a compaction wrote the batches. Only a patch can precede such an extent. */
@@ -88,6 +108,7 @@ public record Extent(
         firstCheckpoint,
         next.lastCheckpoint,
         sizeBytes + next.sizeBytes,
-        Math.max(maxTimestampMillis, next.maxTimestampMillis));
+        Math.max(maxTimestampMillis, next.maxTimestampMillis),
+        segmentClass);
   }
 }

@@ -79,6 +79,9 @@ public final class LogState {
   /** The committed batches that are in segments. The list is immutable, so workers may read it. */
   public List<Extent> extents = List.of();
 
+  /** The state of {@link SegmentClasses#selectClass}. It is not stored. */
+  int densityMismatchCount;
+
   /** All later batches, and those in segments that are still cached. */
   public TailIndex tail = new TailIndex(0);
 

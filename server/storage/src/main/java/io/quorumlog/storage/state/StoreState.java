@@ -2,6 +2,7 @@ package io.quorumlog.storage.state;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.StoredLevels;
+import io.quorumlog.storage.RetentionSource;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -14,6 +15,9 @@ public final class StoreState {
 
   /** The division at the last checkpoint. Only the checkpoint worker maintains it. */
   public ExtentBudget extentBudget = ExtentBudget.divideAmong(logs.values());
+
+  /** Set only while the checkpoint worker writes a checkpoint. */
+  public RetentionSource retentionSource = RetentionSource.UNKNOWN;
 
   /** Whether lost WAL entries may have created logs that are now absent. */
   public boolean hasUnacknowledgedLoss;

@@ -2,6 +2,7 @@ package io.quorumlog.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
@@ -117,6 +118,23 @@ class FullDiskTest {
 
     assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).isNotEmpty();
     assertRecovery();
+  }
+
+  @Test
+  void keepsFeatureLevelThatWasRaisedWhileCheckpointsFailed() {
+    harness.setValue(StorageSettings.MIN_FREE_BYTES, 0);
+    harness.restartAfterPowerLoss();
+    retainedBatches.addAll(harness.appendSynced(0, 5, 3_000));
+    harness.disk.setCapacityBytes(harness.sumFileBytes("") + 4_096);
+    harness.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(harness.simulator.getEventCount("storage.checkpoint_failed")).isPositive();
+
+    harness.store.raiseFeatureLevel(FeatureLevels.LATEST);
+    harness.disk.setFull(false);
+    retainedBatches.addAll(harness.appendCheckpointed(0, 1, 100));
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.store.getFeatureLevel()).isEqualTo(FeatureLevels.LATEST);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.simulated.ProcessKilledError;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.storage.LogSlice;
@@ -11,6 +12,7 @@ import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.Damage;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
+import io.quorumlog.storage.RetentionSource.Retention;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.state.ProducerHistory;
@@ -59,6 +61,9 @@ final class ModelRun {
     harness.setValue(StorageSettings.CLEANER_BYTES_PER_SECOND, 1024 << random.nextInt(12));
     harness.setValue(StorageSettings.MAX_EXTENTS, random.nextInt(2, 6));
     harness.setValue(StorageSettings.SCRUB_INTERVAL, random.nextBoolean() ? 3_000 : 3_000_000);
+    // Each checkpoint may move each log to another class of segments.
+    RandomGenerator classRandom = harness.simulator.createRandom();
+    harness.retentionSource = _ -> new Retention(-1, classRandom.nextInt(4) == 0, false);
     harness.simulator.allowHalts(
         halt -> String.valueOf(halt.cause().getMessage()).contains("injected"));
   }
@@ -74,6 +79,9 @@ final class ModelRun {
     history.add(new Version(0, 0, List.copyOf(models)));
     recoverStore(0);
     for (int step = 0; step < stepCount; step++) {
+      if (step > stepCount / 8) {
+        harness.store.raiseFeatureLevel(FeatureLevels.LATEST);
+      }
       if (fillsDisk && random.nextInt(20) == 0) {
         fillDiskTemporarily();
       }

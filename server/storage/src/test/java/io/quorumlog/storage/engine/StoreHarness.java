@@ -16,6 +16,7 @@ import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
+import io.quorumlog.storage.RetentionSource;
 import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
@@ -48,6 +49,7 @@ final class StoreHarness {
               Long.toString(CHECKPOINT_INTERVAL.toMillis()))
           .withValue(StorageSettings.INDEX_INTERVAL_BYTES.key(), "600")
           .withValue(StorageSettings.MAX_EXTENTS.key(), "3");
+  RetentionSource retentionSource = RetentionSource.UNKNOWN;
   LogStore store;
 
   StoreHarness(long seed) {
@@ -69,6 +71,7 @@ final class StoreHarness {
         machine.start(
             runtime -> WalLogStore.open(runtime, runtime.createEventLoop("main"), settings));
     store.addDamageListener(damageReports::add);
+    store.setRetentionSource(retentionSource);
   }
 
   void restartAfterPowerLoss() {

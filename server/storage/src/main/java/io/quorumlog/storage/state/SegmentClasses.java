@@ -1,0 +1,100 @@
+package io.quorumlog.storage.state;
+
+import io.quorumlog.storage.RetentionSource.Retention;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses which of a checkpoint's segments receives a log's batches. Records of one class have
+ * similar lifetimes, so their segments expire whole. A sparse class holds only logs with little
+ * data per checkpoint, so merging its segments costs little. Any choice is correct
+ * (journal/retained-data.md).
+ */
+public final class SegmentClasses {
+  /** Compacted segments, patches, and all that was written without a known retention. */
+  public static final int UNCLASSIFIED = 0;
+
+  private static final int COMPACTED_LIFETIME = 1;
+  private static final int SIZE_LIMITED_LIFETIME = 2;
+  private static final int SHORTEST_LIFETIME = 3;
+
+  /** Lifetimes from {@link #SHORTEST_LIFETIME} on end at 8 minutes, 64 minutes, and so on. */
+  private static final int LIFETIME_FACTOR = 8;
+
+  private static final long MAX_BOUNDED_MILLIS = TimeUnit.DAYS.toMillis(200);
+
+  /** Below this size in one segment, the search in its index reads more than the batches. */
+  private static final long MAX_SPARSE_BYTES = 16 << 10;
+
+  private static final long MIN_DENSE_BYTES = 64 << 10;
+
+  /** A log leaves a sparse class at once if a checkpoint has this much of it. */
+  private static final long MIN_BULK_BYTES = 1 << 20;
+
+  /** Any other change of density needs this many checkpoints in a row. */
+  private static final int MIN_MISMATCH_COUNT = 4;
+
+  private SegmentClasses() {}
+
+  public static boolean isSparse(int segmentClass) {
+    return segmentClass % 2 == 1;
+  }
+
+  /**
+   * Returns the class for the next {@code sizeBytes} of {@code log}, and counts them toward a
+   * change of its density.
+   *
+   * @param extentLimit extents of different classes cannot be merged, so a log stays in its class
+   *     once changes have taken a quarter of this limit
+   */
+  public static int selectClass(
+      LogState log, @Nullable Retention retention, long sizeBytes, int extentLimit) {
+    List<Extent> extents = Extent.selectMergeableSuffix(log.extents);
+    int currentClass = extents.isEmpty() ? UNCLASSIFIED : extents.getLast().segmentClass();
+    if (retention == null || countRuns(extents) >= Math.max(2, extentLimit / 4)) {
+      return currentClass;
+    }
+    boolean isSparse = isSparse(currentClass);
+    boolean isMismatch = isSparse ? sizeBytes >= MIN_DENSE_BYTES : sizeBytes < MAX_SPARSE_BYTES;
+    log.densityMismatchCount = isMismatch ? log.densityMismatchCount + 1 : 0;
+    if (isMismatch
+        && (currentClass == UNCLASSIFIED
+            || sizeBytes >= MIN_BULK_BYTES
+            || log.densityMismatchCount >= MIN_MISMATCH_COUNT)) {
+      isSparse = !isSparse;
+      log.densityMismatchCount = 0;
+    }
+    return 2 * classifyLifetime(retention) + (isSparse ? 1 : 0);
+  }
+
+  private static int classifyLifetime(Retention retention) {
+    if (retention.isCompacted()) {
+      return COMPACTED_LIFETIME;
+    }
+    if (retention.isSizeLimited()) {
+      return SIZE_LIMITED_LIFETIME;
+    }
+    long retentionMillis =
+        retention.retentionMillis() < 0
+            ? MAX_BOUNDED_MILLIS
+            : Math.min(MAX_BOUNDED_MILLIS, retention.retentionMillis());
+    int lifetime = SHORTEST_LIFETIME;
+    for (long minutes = TimeUnit.MILLISECONDS.toMinutes(retentionMillis);
+        minutes >= LIFETIME_FACTOR;
+        minutes /= LIFETIME_FACTOR) {
+      lifetime++;
+    }
+    return lifetime;
+  }
+
+  private static int countRuns(List<Extent> extents) {
+    int runCount = 1;
+    for (int index = 1; index < extents.size(); index++) {
+      if (extents.get(index).segmentClass() != extents.get(index - 1).segmentClass()) {
+        runCount++;
+      }
+    }
+    return runCount;
+  }
+}
