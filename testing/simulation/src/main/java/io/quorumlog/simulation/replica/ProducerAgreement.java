@@ -29,7 +29,7 @@ public final class ProducerAgreement {
   private record Producer(int firstSequence, List<String> recentBatches) {}
 
   /**
-   * @param hasGaps whether it has derived its state from a compacted log
+   * @param hasGaps whether it may have derived its state from a compacted or trimmed log
    */
   private record ReplicaState(
       int brokerId, long offset, boolean hasGaps, Map<Long, Producer> producersById) {}
@@ -42,7 +42,7 @@ public final class ProducerAgreement {
     this(cluster, false);
   }
 
-  /** Level 5 cannot store the first sequences of a snapshot of a compacted log. */
+  /** Level 5 cannot store the first sequences of a snapshot. */
   public ProducerAgreement(SimulatedCluster cluster, boolean hasRunAtLevel5) {
     this.hasRunAtLevel5 = hasRunAtLevel5;
     this.cluster = cluster;
@@ -105,7 +105,7 @@ public final class ProducerAgreement {
       return null;
     }
     Map<Long, StoredProducer> historiesById = new TreeMap<>();
-    boolean hasGaps = false;
+    boolean hasGaps = log.getStartOffset() > 0;
     StateSnapshot snapshot = log.openSnapshot(0);
     try {
       while (snapshot.hasMoreChunks()) {
