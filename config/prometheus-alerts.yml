@@ -62,6 +62,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} falls behind in topic {{ $labels.topic }}."
+      - alert: QuorumlogTransactionHangs
+        # The default of transaction.max.timeout.ms.
+        expr: quorumlog_lag_oldest_transaction_seconds > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A transaction has blocked the read_committed consumers of a partition for {{ $value }} s."
       - alert: QuorumlogGroupsUnavailable
         expr: quorumlog_lag_unavailable_offsets_partitions > 0
         for: 2m

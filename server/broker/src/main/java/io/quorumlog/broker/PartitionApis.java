@@ -2,7 +2,9 @@ package io.quorumlog.broker;
 
 import io.quorumlog.broker.fetch.FetchHandler;
 import io.quorumlog.broker.offsets.DeleteRecordsHandler;
+import io.quorumlog.broker.offsets.DescribeProducersHandler;
 import io.quorumlog.broker.offsets.EpochEndHandler;
+import io.quorumlog.broker.offsets.ForcedAbortHandler;
 import io.quorumlog.broker.offsets.ListOffsetsHandler;
 import io.quorumlog.broker.produce.ProduceHandler;
 import io.quorumlog.broker.produce.ProducerIdHandler;
@@ -35,6 +37,8 @@ final class PartitionApis {
         new FetchHandler(services).getApiBinding(),
         new ListOffsetsHandler(services, worker).getApiBinding(),
         new EpochEndHandler(services, worker).getApiBinding(),
-        new DeleteRecordsHandler(services, worker).getApiBinding());
+        new DeleteRecordsHandler(services, worker).getApiBinding(),
+        new DescribeProducersHandler(services, worker).getApiBinding(),
+        new ForcedAbortHandler(services, worker).getApiBinding());
   }
 }

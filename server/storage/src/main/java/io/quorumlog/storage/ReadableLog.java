@@ -14,6 +14,8 @@ public interface ReadableLog {
   /** Keeps reads from getting tiny where a size estimate is far too low, as after a compaction. */
   int READ_LIMIT_MARGIN_BYTES = 8 * 1024;
 
+  int LISTED_PRODUCER_COUNT = 10_000;
+
   long getStartOffset();
 
   /** Returns the offset that the next record gets. */
@@ -49,6 +51,14 @@ public interface ReadableLog {
   /** Returns for how much running time the oldest of them has been open, or 0. */
   default long getOpenTransactionAgeMillis() {
     return 0;
+  }
+
+  /**
+   * Lists the producers with open transactions, and the latest {@link #LISTED_PRODUCER_COUNT}
+   * others, by id. The callback may run at once, and gets null after a read error.
+   */
+  default void listProducers(Consumer<@Nullable List<ActiveProducer>> callback) {
+    callback.accept(List.of());
   }
 
   /** Returns the leader epoch of the last batch, or {@link #NO_EPOCH}. */

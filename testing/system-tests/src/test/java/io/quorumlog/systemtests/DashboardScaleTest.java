@@ -135,7 +135,8 @@ class DashboardScaleTest {
                     24_000 - index,
                     24_000L - index,
                     1));
-    handlers.put("/lag.json", _ -> Response.ofJson(new ClusterLag(groups, Map.of(), 0, 0, 0)));
+    handlers.put(
+        "/lag.json", _ -> Response.ofJson(new ClusterLag(groups, Map.of(), 0, 0, 0, null)));
     List<BalancerStatus.Change> changes =
         createRows(
             50,

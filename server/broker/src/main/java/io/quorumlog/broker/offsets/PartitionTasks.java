@@ -51,7 +51,7 @@ final class PartitionTasks extends Deadlines.Entry {
   private final ResponseWorker worker;
   private final Access access;
   private final ApiMessage response;
-  private final AclOperation operation;
+  private final @Nullable AclOperation operation;
   private final List<Item> items = new ArrayList<>();
   private final Set<TargetKey> targets = new HashSet<>();
   private final ClusterImage initialImage;
@@ -63,13 +63,13 @@ final class PartitionTasks extends Deadlines.Entry {
   private boolean startScheduled;
   private boolean finished;
 
-  /** The client needs the right to {@code operation} on each topic. */
+  /** The client needs the right to {@code operation} on each topic, unless that is null. */
   PartitionTasks(
       EventLoop loop,
       LeaderLookup leaders,
       ResponseWorker worker,
       RequestContext context,
-      AclOperation operation,
+      @Nullable AclOperation operation,
       ApiMessage response) {
     this.loop = loop;
     this.operation = operation;
@@ -92,7 +92,7 @@ final class PartitionTasks extends Deadlines.Entry {
       Consumer<Short> errorCodeSetter,
       Task task) {
     TargetKey target = new TargetKey(topicName, partitionIndex);
-    if (!access.isAllowedOnTopic(operation, topicName)) {
+    if (operation != null && !access.isAllowedOnTopic(operation, topicName)) {
       errorCodeSetter.accept(Errors.TOPIC_AUTHORIZATION_FAILED.code());
     } else if (targets.add(target)) {
       errorCodeSetter.accept(Errors.REQUEST_TIMED_OUT.code());

@@ -1,5 +1,6 @@
 /**
- * The requests about a log's offsets: ListOffsets, OffsetForLeaderEpoch and DeleteRecords.
+ * The requests about a log's offsets: ListOffsets, OffsetForLeaderEpoch and DeleteRecords, and
+ * those about what holds back its stable offset: DescribeProducers and WriteTxnMarkers.
  *
  * <p>Thread: confined to the broker's main event loop.
  *

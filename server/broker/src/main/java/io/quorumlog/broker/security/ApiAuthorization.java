@@ -55,6 +55,7 @@ public final class ApiAuthorization {
           LIST_OFFSETS,
           OFFSET_FOR_LEADER_EPOCH,
           DELETE_RECORDS,
+          DESCRIBE_PRODUCERS,
           METADATA,
           CREATE_TOPICS,
           CREATE_PARTITIONS,
@@ -131,6 +132,12 @@ public final class ApiAuthorization {
           requireOnCluster(AclOperation.ALTER);
       case DESCRIBE_CLIENT_QUOTAS, LIST_CONFIG_RESOURCES ->
           requireOnCluster(AclOperation.DESCRIBE_CONFIGS);
+      case WRITE_TXN_MARKERS ->
+          (_, access) ->
+              access.hasClusterRight(AclOperation.CLUSTER_ACTION)
+                      || access.isAllowedOnCluster(AclOperation.ALTER)
+                  ? Errors.NONE
+                  : Errors.CLUSTER_AUTHORIZATION_FAILED;
       case ALTER_CLIENT_QUOTAS -> requireOnCluster(AclOperation.ALTER_CONFIGS);
       default ->
           throw new InvariantViolationException(

@@ -19,7 +19,15 @@ record BrokerReport(
     boolean isLastPage) {
   static final WireCodec<BrokerReport> CODEC = WireCodec.forType(BrokerReport.class);
 
-  record LedPartition(PartitionId partitionId, long startOffset, long highWatermark) {}
+  /**
+   * @param transactionAgeMillis the age of the oldest open transaction, or 0
+   */
+  record LedPartition(
+      PartitionId partitionId,
+      long startOffset,
+      long stableOffset,
+      long highWatermark,
+      long transactionAgeMillis) {}
 
   /** One group's committed offsets in one topic, in columns of equal length. */
   record GroupOffsets(String groupId, UUID topicId, int[] partitionIndexes, long[] offsets) {

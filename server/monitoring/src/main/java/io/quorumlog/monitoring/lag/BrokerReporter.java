@@ -97,7 +97,13 @@ public final class BrokerReporter implements ConnectionHandler {
       Replica replica = broker.getReplicas().getReplica(partitionId);
       if (replica != null && replica.isLeader() && replica.isHighWatermarkCurrent()) {
         ReadableLog log = replica.getLog();
-        partitions.add(new LedPartition(partitionId, log.getStartOffset(), log.getStableOffset()));
+        partitions.add(
+            new LedPartition(
+                partitionId,
+                log.getStartOffset(),
+                log.getStableOffset(),
+                log.getHighWatermark(),
+                log.getOpenTransactionAgeMillis()));
         if (offsetsTopic != null && offsetsTopic.getId().equals(partitionId.topicId())) {
           startOffsetsPartition(partitionId.partitionIndex(), completedIndexes);
         }

@@ -21,12 +21,17 @@ public record ClusterLag(
     Map<String, Long> endOffsetSumsByTopic,
     int incompleteBrokerCount,
     int unavailableOffsetsPartitionCount,
-    int omittedRowCount) {
+    int omittedRowCount,
+    @Nullable OpenTransaction oldestTransaction) {
+
+  /** A transaction at which {@code read_committed} consumers of a partition wait. */
+  public record OpenTransaction(
+      String topic, int partitionIndex, long stableOffset, long ageMillis) {}
 
   /**
    * One group in one topic. A partition's lag runs from its committed offset, or its log start if
-   * that is higher, to its high watermark. In a partition without a commit, a consumer may be
-   * anywhere between the log start and the high watermark.
+   * that is higher, to its stable offset. In a partition without a commit, a consumer may be
+   * anywhere between the log start and the stable offset.
    *
    * @param minLag the lag in the reported partitions that have a commit
    * @param maxLag adds all records of the partitions without a commit. It is null if a partition or

@@ -38,6 +38,7 @@ final class LagCalculator {
   private int completeReportCount;
   private long remainingHeapBytes;
   private int omittedRowCount;
+  private ClusterLag.@Nullable OpenTransaction oldestTransaction;
 
   /** The reported offset ranges of one topic. */
   private static final class TopicRanges {
@@ -54,7 +55,7 @@ final class LagCalculator {
     void addPartition(LedPartition partition) {
       partitions[partition.partitionId().partitionIndex()] = partition;
       missingCount--;
-      recordCount += partition.highWatermark() - partition.startOffset();
+      recordCount += partition.stableOffset() - partition.startOffset();
       endOffsetSum += partition.highWatermark();
     }
   }
@@ -71,6 +72,15 @@ final class LagCalculator {
       TopicImage topic = image.getTopic(partition.partitionId().topicId());
       if (topic != null && isLeader(brokerId, topic, partition.partitionId().partitionIndex())) {
         getRanges(topic).addPartition(partition);
+        if (partition.transactionAgeMillis()
+            > (oldestTransaction == null ? 0 : oldestTransaction.ageMillis())) {
+          oldestTransaction =
+              new ClusterLag.OpenTransaction(
+                  topic.getName(),
+                  partition.partitionId().partitionIndex(),
+                  partition.stableOffset(),
+                  partition.transactionAgeMillis());
+        }
       }
     }
     if (offsetsTopic != null) {
@@ -123,7 +133,8 @@ final class LagCalculator {
         offsetsTopic == null
             ? 0
             : offsetsTopic.getPartitionCount() - completedOffsetsPartitions.cardinality(),
-        omittedRowCount);
+        omittedRowCount,
+        oldestTransaction);
   }
 
   private boolean admitRow(String groupId, int offsetCount) {
@@ -154,10 +165,10 @@ final class LagCalculator {
         isBounded = false;
       } else if (offset >= 0) {
         long lag =
-            Math.max(0, partition.highWatermark() - Math.max(offset, partition.startOffset()));
+            Math.max(0, partition.stableOffset() - Math.max(offset, partition.startOffset()));
         minLag += lag;
         maxPartitionLag = Math.max(maxPartitionLag, lag);
-        uncommittedRecordCount -= partition.highWatermark() - partition.startOffset();
+        uncommittedRecordCount -= partition.stableOffset() - partition.startOffset();
       }
     }
     return new GroupLag(

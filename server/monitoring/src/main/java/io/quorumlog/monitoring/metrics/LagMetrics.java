@@ -40,7 +40,7 @@ public final class LagMetrics {
     var metrics = new MetricList();
     metrics.addGauges(
         "group_lag",
-        "Offsets between a group's commits and the high watermarks, summed over a topic's partitions. NaN if unknown.",
+        "Offsets between a group's commits and the last stable offsets, summed over a topic's partitions. NaN if unknown.",
         lags);
     metrics.addGauges(
         "group_lag_lower_bound",
@@ -70,6 +70,11 @@ public final class LagMetrics {
         "lag_unavailable_offsets_partitions",
         "Partitions of the offsets topic that no leader reported, so that groups may be missing.",
         lag.unavailableOffsetsPartitionCount());
+    ClusterLag.OpenTransaction oldest = lag.oldestTransaction();
+    metrics.addGauge(
+        "lag_oldest_transaction_seconds",
+        "The age of the oldest open transaction in any partition, or 0.",
+        oldest == null ? 0 : oldest.ageMillis() / 1000);
     return metrics;
   }
 }

@@ -1,6 +1,6 @@
 // The sections on load, the balancer, topics and consumer lag.
 import {
-  formatByteRate, formatBytes, formatCount, formatIds, formatTime, nameColumn, numberColumn, proseColumn, renderTable, textColumn,
+  formatByteRate, formatBytes, formatCount, formatDuration, formatIds, formatTime, nameColumn, numberColumn, proseColumn, renderTable, textColumn,
 } from "./elements.js";
 import { createLookupLink, createPartitionName, hasQuorum, NO_LEADER } from "./health.js";
 
@@ -110,11 +110,16 @@ function formatLag({ lag, minLag, maxLag }) {
 /** {@code lag} is null while it is unknown. */
 export function renderGroups(lag) {
   const unavailableCount = lag?.unavailableOffsetsPartitionCount;
+  const oldest = lag?.oldestTransaction;
   renderTable("groups", {
     rows: filterRows("group-filter", lag?.groups ?? [], (group) => `${group.groupId} ${group.topic}`),
     emptyText: !lag ? "Unknown: the brokers have not answered yet." : lag.groups.length > 0 ? "No group matches."
       : unavailableCount > 0 ? "No group is known." : "No group has subscribed or committed offsets.",
-    notes: [unavailableCount > 0 && `Groups may be missing: ${unavailableCount} partitions of the offsets topic are unavailable.`],
+    notes: [
+      unavailableCount > 0 && `Groups may be missing: ${unavailableCount} partitions of the offsets topic are unavailable.`,
+      oldest && `The oldest open transaction has held ${oldest.topic}-${oldest.partitionIndex} at offset ` +
+        `${formatCount(oldest.stableOffset)} for ${formatDuration(oldest.ageMillis)}. Lag counts only up to open transactions.`,
+    ],
     columns: {
       Group: nameColumn((group) => group.groupId),
       Topic: linkColumn((group) => group.topic),

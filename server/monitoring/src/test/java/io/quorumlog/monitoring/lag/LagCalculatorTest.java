@@ -46,7 +46,27 @@ class LagCalculatorTest {
 
     assertThat(calculator.computeLag(1, List.of()))
         .isEqualTo(
-            new ClusterLag(List.of(createRow(13, 13L, 10)), Map.of("orders", 115L), 0, 0, 0));
+            new ClusterLag(List.of(createRow(13, 13L, 10)), Map.of("orders", 115L), 0, 0, 0, null));
+  }
+
+  @Test
+  void countsToTheStableOffsetAndNamesTheOldestTransaction() {
+    List<LedPartition> partitions =
+        List.of(
+            new LedPartition(new PartitionId(TOPIC_ID, 0), 0, 8, 10, 500),
+            new LedPartition(new PartitionId(TOPIC_ID, 1), 0, 4, 10, 900),
+            createPartition(2, 5, 5));
+    calculator.addPage(LEADER_ID, createReport(partitions, 7, 6, 5));
+
+    assertThat(calculator.computeLag(1, List.of()))
+        .isEqualTo(
+            new ClusterLag(
+                List.of(createRow(1, 1L, 1)),
+                Map.of("orders", 25L),
+                0,
+                0,
+                0,
+                new ClusterLag.OpenTransaction("orders", 1, 4, 900)));
   }
 
   @Test
@@ -71,7 +91,7 @@ class LagCalculatorTest {
     calculator.addPage(LEADER_ID, createReport(List.of(createPartition(0, 0, 12)), 8));
 
     assertThat(calculator.computeLag(3, List.of()))
-        .isEqualTo(new ClusterLag(List.of(createRow(4, null, 4)), Map.of(), 1, 0, 0));
+        .isEqualTo(new ClusterLag(List.of(createRow(4, null, 4)), Map.of(), 1, 0, 0, null));
   }
 
   @Test
@@ -79,7 +99,8 @@ class LagCalculatorTest {
     List<GroupLag> previousRows = List.of(createRow(13, 13L, 10));
     calculator.addPage(LEADER_ID, new BrokerReport(PARTITIONS, List.of(), List.of(), false));
     assertThat(calculator.computeLag(1, previousRows))
-        .isEqualTo(new ClusterLag(List.of(createRow(0, null, 0)), Map.of("orders", 115L), 1, 1, 0));
+        .isEqualTo(
+            new ClusterLag(List.of(createRow(0, null, 0)), Map.of("orders", 115L), 1, 1, 0, null));
 
     calculator.addPage(LEADER_ID, new BrokerReport(List.of(), List.of(), List.of(0), true));
     assertThat(calculator.computeLag(1, previousRows).groups()).isEmpty();
@@ -93,11 +114,12 @@ class LagCalculatorTest {
 
     assertThat(calculator.computeLag(1, List.of()))
         .isEqualTo(
-            new ClusterLag(List.of(createRow(13, 13L, 10)), Map.of("orders", 115L), 0, 0, 1));
+            new ClusterLag(List.of(createRow(13, 13L, 10)), Map.of("orders", 115L), 0, 0, 1, null));
   }
 
   private static LedPartition createPartition(int index, long startOffset, long highWatermark) {
-    return new LedPartition(new PartitionId(TOPIC_ID, index), startOffset, highWatermark);
+    return new LedPartition(
+        new PartitionId(TOPIC_ID, index), startOffset, highWatermark, highWatermark, 0);
   }
 
   /** The group has {@code offsets} in the topic's first partitions. */

@@ -6,6 +6,7 @@ import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.storage.AbortedTransaction;
+import io.quorumlog.storage.ActiveProducer;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.LogSlice;
@@ -125,6 +126,18 @@ final class WalPartitionLog implements PartitionLog {
   @Override
   public List<OpenTransaction> listOpenTransactions() {
     return state.transactions == null ? List.of() : state.transactions.listOpenTransactions();
+  }
+
+  @Override
+  public void listProducers(Consumer<@Nullable List<ActiveProducer>> callback) {
+    new ProducerListing(
+            store.getProducerLookup(),
+            partitionId,
+            state,
+            producers,
+            listOpenTransactions(),
+            callback)
+        .readNextParts();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Timing;
+import io.quorumlog.storage.ActiveProducer;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import java.util.Arrays;
@@ -131,6 +132,17 @@ public final class ProducerHistory {
         getLastAppendMillis(),
         getBaseSequence(index),
         Arrays.copyOfRange(fields, getArrayIndex(index), getArrayIndex(index + 1)));
+  }
+
+  ActiveProducer describeLastBatch() {
+    int index = getBatchCount() - 1;
+    return new ActiveProducer(
+        getProducerId(),
+        getProducerEpoch(index),
+        getLastSequence(index),
+        getField(index, MAX_TIMESTAMP),
+        getEndOffset(index),
+        /* transactionOffset= */ -1);
   }
 
   long getProducerId() {

@@ -1,6 +1,7 @@
 package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.storage.ActiveProducer;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import java.util.List;
 import java.util.Set;
@@ -70,6 +71,10 @@ public record StoredProducer(
     return IntStream.range(0, getBatchCount())
         .mapToObj(ProducerHistory.fromStored(this)::copyBatch)
         .toList();
+  }
+
+  public ActiveProducer describeLastBatch() {
+    return ProducerHistory.fromStored(this).describeLastBatch();
   }
 
   public int getLastLeaderEpoch() {

@@ -9,6 +9,7 @@ import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.storage.AbortedTransaction;
+import io.quorumlog.storage.ActiveProducer;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.LogSlice;
@@ -169,6 +170,27 @@ class TransactionLogTest {
     assertThat(getLog().findLastMarker(1)).isNull();
     assertThat(getLog().findLastMarker(2)).isNotNull();
     assertThat(getLog().findLastMarker(100)).isNotNull();
+  }
+
+  @Test
+  void listsSpilledProducersWithTheirOpenTransactions() {
+    for (int producerId = 0; producerId < 300; producerId++) {
+      appendRecord(producerId, "a");
+      if (producerId != 5) {
+        appendMarker(producerId, true);
+      }
+      commitEntries();
+      harness.syncStore();
+    }
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    assertThat(harness.listPaths("producers")).isNotEmpty();
+
+    List<ActiveProducer> producers = harness.waitForResult(getLog()::listProducers);
+    assertThat(producers)
+        .hasSize(300)
+        .filteredOn(producer -> producer.transactionOffset() >= 0)
+        .containsExactly(new ActiveProducer(5, (short) 0, 10, 1, 11, 10));
   }
 
   @Test

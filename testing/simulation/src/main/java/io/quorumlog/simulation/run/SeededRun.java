@@ -156,7 +156,8 @@ final class SeededRun {
     if (cleanupTopic != null) {
       cleanupTopic.checkReplicas(/* hasRunAtLevel5= */ upgrades);
     }
-    partitions.forEach(new ProducerAgreement(cluster, /* hasRunAtLevel5= */ upgrades)::checkPartition);
+    partitions.forEach(
+        new ProducerAgreement(cluster, /* hasRunAtLevel5= */ upgrades)::checkPartition);
 
     // Only leaders serve reads, so a follower's divergence shows only after a failover.
     LOG.info("Crashing the leader of {} to read from a follower", partitions.getFirst());

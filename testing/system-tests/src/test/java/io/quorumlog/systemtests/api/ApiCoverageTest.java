@@ -280,6 +280,7 @@ class ApiCoverageTest {
                 denied.stream(),
                 Stream.of(
                     new Right(AclOperation.IDEMPOTENT_WRITE, ResourceType.CLUSTER),
+                    new Right(AclOperation.CLUSTER_ACTION, ResourceType.CLUSTER),
                     new Right(AclOperation.CREATE, ResourceType.CLUSTER)))
             .toList());
   }

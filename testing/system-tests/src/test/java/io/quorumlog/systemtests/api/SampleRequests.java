@@ -157,6 +157,13 @@ record SampleRequests(String name, Uuid topicId) {
               apiKey,
               0,
               "{'timeoutMs': 30000, 'topics': [{'name': NAME, 'partitions': [{'partitionIndex': 0, 'offset': 0}]}]}");
+      case DESCRIBE_PRODUCERS ->
+          parseRequest(apiKey, 0, "{'topics': [{'name': NAME, 'partitionIndexes': [0]}]}");
+      case WRITE_TXN_MARKERS ->
+          parseRequest(
+              apiKey,
+              1,
+              "{'markers': [{'producerId': 1, 'producerEpoch': 0, 'transactionResult': false, 'coordinatorEpoch': 0, 'topics': [{'name': NAME, 'partitionIndexes': [0]}]}]}");
       case OFFSET_DELETE ->
           parseRequest(
               apiKey,
