@@ -33,6 +33,7 @@
     <module>tools/operations</module>
     <module>tools/dump</module>
     <module>tools/recovery</module>
+    <module>tools/convert</module>
     <module>tools/cli</module>
     <module>testing/simulated-runtime</module>
     <module>testing/harness</module>
@@ -132,6 +133,11 @@
       <dependency>
         <groupId>io.quorumlog</groupId>
         <artifactId>quorumlog-dump</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorumlog</groupId>
+        <artifactId>quorumlog-convert</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,8 +14,20 @@ None of the alternatives was built, and the cost of the level byte was not measu
   so the next release must still decode level 5.
 - **A lagging node does not adopt the level of a frame.** One frame of another cluster would then cut it off from its own. Only a message whose value needs a higher level gets it.
 
+## The converter
+
+`quorumlog convert` holds the old versions of checkpoints, `quorum-state`, `entries.log`, snapshots and metadata images. It has its own copies of the storage
+layouts. A first version shared the server's records, which broke the rule that storage is internal, and every new component had meant three more edits.
+
+Two kinds of old data are still read by the server, because no node can convert them alone:
+
+- **Offsets log records** (checkpoint versions 1 and 2, `DeleteOffsets`, `ExpireGroup`), and the salvage of a log that an old release has trimmed. They are replicated
+  batches. A follower can hold half of a checkpoint's chunks, which it cannot convert, and would receive the converted other half from its leader.
+- **Three replay rules** in `ImageEditor`. A node cannot fold its entries into a snapshot offline, because it does not know which are committed.
+
+A first plan was to convert only clusters below level 5. But a level 5 cluster keeps an older snapshot until it takes the next one, so every upgrade runs the converter.
+
 ## Not done
 
-- Formats older than fe1d4cc6's are still read by the server. There is no converter.
 - `WireFormatTest` does not cover hand-encoded link headers and entries.
 - Raft's voter sets and snapshot envelope, and the shared memory header, are always written at level 5.

@@ -36,6 +36,10 @@
     </dependency>
     <dependency>
       <groupId>io.quorumlog</groupId>
+      <artifactId>quorumlog-convert</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.quorumlog</groupId>
       <artifactId>quorumlog-recovery</artifactId>
     </dependency>
     <dependency>

@@ -2,8 +2,10 @@ package io.quorumlog.metadata;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.StartupException;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.Since;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.metadata.MetadataRecord.SetBrokerConfig;
@@ -24,54 +26,12 @@ import java.util.UUID;
  * bytes. The end offset and the checksum belong to the file that Raft writes around it.
  */
 public final class MetadataSnapshots {
+  private static final int FORMAT_VERSION = 5;
+
   /** The tag is the format version of the whole snapshot. */
   private sealed interface Header {}
 
-  /** Only read. Its partitions have no reassignment field. */
-  @WireTag(1)
-  private record HeaderV1(long lastBrokerEpoch, List<BrokerRegistration> brokers, int topicCount)
-      implements Header {}
-
-  /** Only read. */
-  @WireTag(2)
-  private record HeaderV2(
-      FeatureImage features,
-      long lastBrokerEpoch,
-      List<BrokerRegistration> brokers,
-      List<SetBrokerConfig> brokerConfigs,
-      int topicCount)
-      implements Header {}
-
-  /** Only read. */
-  @WireTag(3)
-  private record HeaderV3(
-      FeatureImage features,
-      long lastBrokerEpoch,
-      List<BrokerRegistration> brokers,
-      List<SetBrokerConfig> brokerConfigs,
-      List<RecoveryState> recoveryStates,
-      List<Integer> slowBrokerIds,
-      int topicCount)
-      implements Header {}
-
-  /** Only read. */
-  @WireTag(4)
-  private record HeaderV4(
-      FeatureImage features,
-      long lastBrokerEpoch,
-      int minLeaderEpoch,
-      CompletedRequests completedRequests,
-      List<Endpoint> controllerEndpoints,
-      List<RecoveryHistory> recoveryHistories,
-      List<BrokerRegistration> brokers,
-      List<SetBrokerConfig> brokerConfigs,
-      List<RecoveryState> recoveryStates,
-      List<Integer> slowBrokerIds,
-      List<Integer> fullBrokerIds,
-      int topicCount)
-      implements Header {}
-
-  @WireTag(5)
+  @WireTag(FORMAT_VERSION)
   private record HeaderV5(
       FeatureImage features,
       long lastBrokerEpoch,
@@ -144,10 +104,23 @@ public final class MetadataSnapshots {
    */
   public static ClusterImage decode(long endOffset, byte[] snapshot, ClusterImage previous) {
     try {
+      if (needsConversion(snapshot)) {
+        throw new StartupException(
+            "the metadata snapshot at endOffset=%d is from before feature level 5: %s"
+                .formatted(endOffset, StoredLevels.CONVERSION_ADVICE));
+      }
       return readImage(endOffset, new PayloadReader(snapshot), previous);
     } catch (IndexOutOfBoundsException e) {
       throw new MalformedMessageException("truncated snapshot at endOffset=" + endOffset, e);
     }
+  }
+
+  /**
+   * Returns whether {@code snapshot} has an older version than the one that {@link #decode} reads.
+   */
+  public static boolean needsConversion(byte[] snapshot) {
+    int version = new PayloadReader(snapshot).readInt();
+    return version > 0 && version < FORMAT_VERSION;
   }
 
   private static boolean haveSameContents(TopicImage first, TopicImage second) {
@@ -209,8 +182,7 @@ public final class MetadataSnapshots {
 
   private static ClusterImage readImage(
       long endOffset, PayloadReader input, ClusterImage previous) {
-    Header storedHeader = input.readValue(HEADER_CODEC);
-    HeaderV5 header = upgradeHeader(storedHeader);
+    HeaderV5 header = (HeaderV5) input.readValue(HEADER_CODEC);
     var topics =
         new TopicCollections(
             ColumnarImage.createEmpty(((ColumnarImage) previous).brokerIndex.createEmpty()));
@@ -221,7 +193,7 @@ public final class MetadataSnapshots {
     }
     var topicConfigs = new TopicConfigCache(brokerConfigs);
     for (int index = 0; index < header.topicCount(); index++) {
-      ColumnarTopic topic = readTopic(input, storedHeader, topicConfigs);
+      ColumnarTopic topic = readTopic(input, topicConfigs);
       if (!topicIds.add(topic.getId())) {
         throw new MalformedMessageException(
             "the snapshot has topicId=%s twice".formatted(topic.getId()));
@@ -261,70 +233,19 @@ public final class MetadataSnapshots {
         header.features());
   }
 
-  private static HeaderV5 upgradeHeader(Header header) {
-    return switch (header) {
-      case HeaderV1(long lastBrokerEpoch, List<BrokerRegistration> brokers, int topicCount) ->
-          upgradeHeader(
-              new HeaderV2(FeatureImage.EMPTY, lastBrokerEpoch, brokers, List.of(), topicCount));
-      case HeaderV2 old ->
-          upgradeHeader(
-              new HeaderV3(
-                  old.features(),
-                  old.lastBrokerEpoch(),
-                  old.brokers(),
-                  old.brokerConfigs(),
-                  /* recoveryStates= */ List.of(),
-                  /* slowBrokerIds= */ List.of(),
-                  old.topicCount()));
-      case HeaderV3 old ->
-          upgradeHeader(
-              new HeaderV4(
-                  old.features(),
-                  old.lastBrokerEpoch(),
-                  /* minLeaderEpoch= */ 0,
-                  CompletedRequests.EMPTY,
-                  /* controllerEndpoints= */ List.of(),
-                  /* recoveryHistories= */ List.of(),
-                  old.brokers(),
-                  old.brokerConfigs(),
-                  old.recoveryStates(),
-                  old.slowBrokerIds(),
-                  /* fullBrokerIds= */ List.of(),
-                  old.topicCount()));
-      case HeaderV4 old ->
-          new HeaderV5(
-              old.features(),
-              old.lastBrokerEpoch(),
-              old.minLeaderEpoch(),
-              old.completedRequests(),
-              old.controllerEndpoints(),
-              old.recoveryHistories(),
-              old.brokers(),
-              old.brokerConfigs(),
-              old.recoveryStates(),
-              old.slowBrokerIds(),
-              old.fullBrokerIds(),
-              TopicDeletions.EMPTY,
-              Handovers.EMPTY,
-              old.topicCount());
-      case HeaderV5 current -> current;
-    };
-  }
-
-  private static ColumnarTopic readTopic(
-      PayloadReader input, Header format, TopicConfigCache topicConfigs) {
+  private static ColumnarTopic readTopic(PayloadReader input, TopicConfigCache topicConfigs) {
     TopicHeader header = input.readValue(TOPIC_CODEC);
     var editor =
         new TopicEditor(
             header.topicId(),
             header.name(),
             topicConfigs.getConfig(header.name(), header.configOverrides()));
-    if (!(format instanceof HeaderV1 || format instanceof HeaderV2) && input.readInt() != 0) {
+    if (input.readInt() != 0) {
       editor.pinTopic();
     }
     List<PartitionState> rows = new ArrayList<>();
     for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
-      rows.add(readPartition(input, format));
+      rows.add(readPartition(input));
       if (rows.size() == PartitionChunk.CAPACITY || remainingCount == 1) {
         editor.appendPartitions(rows);
         rows.clear();
@@ -348,7 +269,7 @@ public final class MetadataSnapshots {
     }
   }
 
-  private static PartitionState readPartition(PayloadReader input, Header format) {
+  private static PartitionState readPartition(PayloadReader input) {
     int[] replicas = input.readInts();
     int leaderId = input.readInt();
     int leaderEpoch = input.readInt();
@@ -356,7 +277,7 @@ public final class MetadataSnapshots {
     int isrMask = input.readInt();
     int elrMask = input.readInt();
     int unverifiedMask = input.readInt();
-    int originalCount = format instanceof HeaderV1 ? 0 : input.readInt();
+    int originalCount = input.readInt();
     return new PartitionState(
         replicas,
         leaderId,

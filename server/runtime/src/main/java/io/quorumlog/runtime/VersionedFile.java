@@ -9,8 +9,6 @@ import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Map;
-import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -101,12 +99,6 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
    * @throws StartupException if the file has another format version
    */
   public @Nullable T read(Disk disk) throws IOException {
-    return read(disk, Map.of());
-  }
-
-  /** Like {@link #read(Disk)}, but also accepts the format versions in {@code olderDecoders}. */
-  public @Nullable T read(Disk disk, Map<Integer, Function<ByteBuf, T>> olderDecoders)
-      throws IOException {
     if (!disk.containsFile(name)) {
       return null;
     }
@@ -135,14 +127,10 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
               .formatted(disk.getPath(), name, level, FeatureLevels.LATEST));
     }
     int storedVersion = contents.readUnsignedShort();
-    Function<ByteBuf, T> decoder =
-        storedVersion == formatVersion
-            ? input -> codec.decodeFully(input, level)
-            : olderDecoders.get(storedVersion);
-    if (decoder == null) {
+    if (storedVersion != formatVersion) {
       throw createVersionError(disk, name, storedVersion, formatVersion);
     }
-    return decoder.apply(contents.writerIndex(checksumIndex));
+    return codec.decodeFully(contents.writerIndex(checksumIndex), level);
   }
 
   /**
@@ -152,13 +140,15 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
   public static StartupException createVersionError(
       Disk disk, String fileName, int storedVersion, int supportedVersion) {
     return new StartupException(
-        "%s/%s has format version %d, but this release reads version %d: start the %s release that wrote it"
+        "%s/%s has format version %d, but this release reads version %d: %s"
             .formatted(
                 disk.getPath(),
                 fileName,
                 storedVersion,
                 supportedVersion,
-                storedVersion > supportedVersion ? "newer" : "older"));
+                storedVersion > supportedVersion
+                    ? "start the newer release that wrote it"
+                    : StoredLevels.CONVERSION_ADVICE));
   }
 
   private int encodeHeader(int level) {

@@ -1,6 +1,7 @@
 package io.quorumlog.fuzz;
 
 import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.StartupException;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
@@ -33,7 +34,7 @@ final class MetadataTarget implements Target {
     while (input.hasBytes()) {
       try {
         image = input.readOneIn(4) ? loadChangedSnapshot(input, image) : applyBatch(input, image);
-      } catch (MalformedMessageException | InvariantViolationException e) {
+      } catch (MalformedMessageException | StartupException | InvariantViolationException e) {
         continue;
       }
       ClusterImage restored =

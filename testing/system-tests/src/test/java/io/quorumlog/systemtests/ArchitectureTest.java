@@ -49,6 +49,7 @@ class ArchitectureTest {
               "io.quorumlog.harness.load..",
               "io.quorumlog.dump..",
               "io.quorumlog.recovery..",
+              "io.quorumlog.convert..",
               "io.quorumlog.runtime.system..")
           .should()
           .dependOnClassesThat()

@@ -2,6 +2,7 @@ package io.quorumlog.cli;
 
 import io.quorumlog.bench.BenchCommand;
 import io.quorumlog.cli.demo.DemoCommand;
+import io.quorumlog.convert.ConvertCommand;
 import io.quorumlog.dump.DumpCommand;
 import io.quorumlog.node.NodeCommand;
 import io.quorumlog.operations.BalancerCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Command;
       RecoverCommand.class,
       RecoverMetadataCommand.class,
       ConfirmStoppedCommand.class,
+      ConvertCommand.class,
       DumpCommand.class,
       VerifyCommand.class,
       SoakCommand.class,

@@ -12,6 +12,9 @@ public final class StoredLevels {
   /** The level of data that states none. */
   public static final int IMPLICIT_LEVEL = 5;
 
+  /** Ends the refusal of data from before {@link #IMPLICIT_LEVEL}. */
+  public static final String CONVERSION_ADVICE = "run 'quorumlog convert' on the data directory";
+
   private StoredLevels() {}
 
   /** Returns the level of the formats that are written in a cluster at {@code clusterLevel}. */

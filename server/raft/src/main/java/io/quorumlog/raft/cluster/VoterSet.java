@@ -44,15 +44,6 @@ public record VoterSet(
     }
   }
 
-  /** The stored layout before the log named witnesses. */
-  public record VoterSetV1(int version, @Nullable UUID changeId, List<Member> members) {
-    public static final WireCodec<VoterSetV1> CODEC = WireCodec.forType(VoterSetV1.class);
-
-    public VoterSet convertToCurrent() {
-      return new VoterSet(version, changeId, members, List.of());
-    }
-  }
-
   public VoterSet {
     if (members.isEmpty() || members.size() > MAX_SIZE) {
       throw new IllegalArgumentException(

@@ -4,16 +4,16 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** Byte ranges that begin with a CRC-32C of their remainder. */
-final class Checksums {
+public final class Checksums {
   private Checksums() {}
 
   /** Completes the range from {@code startIndex} to the position of {@code bytes}. */
-  static void storeChecksum(ByteBuffer bytes, int startIndex) {
+  public static void storeChecksum(ByteBuffer bytes, int startIndex) {
     bytes.putInt(startIndex, computeChecksum(bytes, startIndex, bytes.position() - startIndex));
   }
 
   /** Returns whether the range lies inside {@code bytes} and matches its checksum. */
-  static boolean isValid(ByteBuffer bytes, int startIndex, long length) {
+  public static boolean isValid(ByteBuffer bytes, int startIndex, long length) {
     return startIndex + length <= bytes.limit()
         && bytes.getInt(startIndex) == computeChecksum(bytes, startIndex, (int) length);
   }

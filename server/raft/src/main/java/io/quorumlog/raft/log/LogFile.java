@@ -1,6 +1,5 @@
 package io.quorumlog.raft.log;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.raft.cluster.VoterSet;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The sign bit of the epoch marks an entry whose payload is a voter set. Each checksum covers the
  * rest of its header or entry. Methods block.
  */
-final class LogFile {
+public final class LogFile {
   static final String NAME = "entries.log";
   static final int ENTRY_HEADER_BYTES = 20;
   private static final int FILE_HEADER_BYTES = 20;
@@ -33,7 +32,7 @@ final class LogFile {
   private static final String TEMPORARY_NAME = NAME + ".tmp";
 
   /** The longest valid prefix of a file. */
-  record Contents(int formatVersion, LogPosition start, EntryBuffer entries, long validSizeBytes) {}
+  record Contents(LogPosition start, EntryBuffer entries, long validSizeBytes) {}
 
   private final DiskFile file;
   private final long startOffset;
@@ -69,13 +68,9 @@ final class LogFile {
   /**
    * Opens the file for appending after {@code contents}, which it makes durable. The bytes above
    * {@code marker} are written again: after a failed sync, Linux keeps them in the page cache as
-   * clean pages, which a further sync skips. A file of an older format is rewritten in the current
-   * one.
+   * clean pages, which a further sync skips.
    */
   static LogFile openFile(Disk disk, Contents contents, SyncMarker marker) throws IOException {
-    if (contents.formatVersion() < FORMAT_VERSION) {
-      return convertFile(disk, contents, marker);
-    }
     DiskFile file = disk.openFile(NAME);
     file.truncate(contents.validSizeBytes());
     long syncedSizeBytes =
@@ -88,23 +83,6 @@ final class LogFile {
     }
     file.sync();
     return new LogFile(file, contents.start().endOffset(), contents.validSizeBytes());
-  }
-
-  /**
-   * The new file omits replaced entries, so it can be shorter than the synced size in the marker,
-   * which would look like damage. The marker is therefore lowered first.
-   */
-  private static LogFile convertFile(Disk disk, Contents contents, SyncMarker marker)
-      throws IOException {
-    try (DiskFile markerFile = disk.openFile(SyncMarker.FILE_NAME)) {
-      new SyncMarker(marker.logStartOffset(), 0, marker.commitOffset()).writeTo(markerFile);
-      markerFile.sync();
-    }
-    EntryBuffer entries = contents.entries();
-    return createFile(
-        disk,
-        contents.start(),
-        entries.readEntries(entries.getStartOffset(), entries.getEndOffset()));
   }
 
   /** Returns null if the file or its header is missing or damaged. */
@@ -120,8 +98,7 @@ final class LogFile {
       return null;
     }
     int formatVersion = bytes.position(Integer.BYTES).getInt();
-    // Version 1 lacks voter sets, and version 2 their witnesses.
-    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION) {
       throw VersionedFile.createVersionError(disk, NAME, formatVersion, FORMAT_VERSION);
     }
     LogPosition start = new LogPosition(bytes.getInt(), bytes.getLong());
@@ -137,20 +114,16 @@ final class LogFile {
               : new LogEntry(
                   epoch & ~VOTER_SET_FLAG,
                   new byte[0],
-                  decodeVoters(formatVersion, Unpooled.wrappedBuffer(payload))));
+                  VoterSet.CODEC.decodeFully(
+                      Unpooled.wrappedBuffer(payload), StoredLevels.IMPLICIT_LEVEL)));
     }
-    return new Contents(formatVersion, start, entries, bytes.position());
+    return new Contents(start, entries, bytes.position());
   }
 
-  private static VoterSet decodeVoters(int formatVersion, ByteBuf body) {
-    return formatVersion == FORMAT_VERSION
-        ? VoterSet.CODEC.decodeFully(body, StoredLevels.IMPLICIT_LEVEL)
-        : VoterSet.VoterSetV1.CODEC
-            .decodeFully(body, StoredLevels.IMPLICIT_LEVEL)
-            .convertToCurrent();
-  }
-
-  private static boolean hasValidEntry(ByteBuffer bytes) {
+  /**
+   * Returns whether a whole entry with a correct checksum starts at the position of {@code bytes}.
+   */
+  public static boolean hasValidEntry(ByteBuffer bytes) {
     if (bytes.remaining() < ENTRY_HEADER_BYTES) {
       return false;
     }

@@ -1,12 +1,9 @@
 package io.quorumlog.raft.log;
 
-import io.netty.buffer.ByteBuf;
-import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.VersionedFile;
 import java.io.IOException;
-import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -32,36 +29,8 @@ public record QuorumState(
   static final VersionedFile<QuorumState> FILE =
       new VersionedFile<>("quorum-state", 4, WireCodec.forType(QuorumState.class));
 
-  /** The layout of format version 2. */
-  private record StateV2(
-      @Nullable UUID clusterId, int epoch, boolean hasLostData, boolean isWitness) {
-    static final WireCodec<StateV2> CODEC = WireCodec.forType(StateV2.class);
-
-    static QuorumState decodeState(ByteBuf input) {
-      StateV2 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
-      return new QuorumState(
-          stored.clusterId, stored.epoch, LogPosition.EMPTY, stored.hasLostData, stored.isWitness);
-    }
-  }
-
-  /** The layout of format version 3. Elections no longer reserve epochs. */
-  private record StateV3(
-      @Nullable UUID clusterId,
-      int epoch,
-      int reservedEpoch,
-      boolean hasLostData,
-      boolean isWitness) {
-    static final WireCodec<StateV3> CODEC = WireCodec.forType(StateV3.class);
-
-    static QuorumState decodeState(ByteBuf input) {
-      StateV3 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
-      return new QuorumState(
-          stored.clusterId, stored.epoch, LogPosition.EMPTY, stored.hasLostData, stored.isWitness);
-    }
-  }
-
   static @Nullable QuorumState readFrom(Disk disk) throws IOException {
-    return FILE.read(disk, Map.of(2, StateV2::decodeState, 3, StateV3::decodeState));
+    return FILE.read(disk);
   }
 
   public QuorumState withClusterId(UUID newClusterId) {

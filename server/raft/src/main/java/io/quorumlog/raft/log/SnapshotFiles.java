@@ -4,16 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
-import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.common.wire.WireCodec;
-import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.runtime.VersionedFile;
 import java.io.IOException;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,31 +18,6 @@ import org.jspecify.annotations.Nullable;
 record SnapshotFiles(Disk disk) {
   private static final String PREFIX = "snapshot-";
   private static final WireCodec<Snapshot> CODEC = WireCodec.forType(Snapshot.class);
-
-  /** The format before the log held the voters. */
-  private record SnapshotV2(LogPosition position, EpochHistory history, byte[] bytes) {
-    static final WireCodec<SnapshotV2> CODEC = WireCodec.forType(SnapshotV2.class);
-
-    static Snapshot decodeSnapshot(ByteBuf input) {
-      SnapshotV2 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
-      return new Snapshot(stored.position, stored.history, null, stored.bytes);
-    }
-  }
-
-  /** The format before the log held the witnesses. */
-  private record SnapshotV3(
-      LogPosition position,
-      EpochHistory history,
-      VoterSet.@Nullable VoterSetV1 voters,
-      byte[] bytes) {
-    static final WireCodec<SnapshotV3> CODEC = WireCodec.forType(SnapshotV3.class);
-
-    static Snapshot decodeSnapshot(ByteBuf input) {
-      SnapshotV3 stored = CODEC.decodeFully(input, StoredLevels.IMPLICIT_LEVEL);
-      VoterSet voters = stored.voters == null ? null : stored.voters.convertToCurrent();
-      return new Snapshot(stored.position, stored.history, voters, stored.bytes);
-    }
-  }
 
   void writeSnapshot(Snapshot snapshot) throws IOException {
     VersionedFile<Snapshot> file = createFile(snapshot.getEndOffset());
@@ -70,10 +42,7 @@ record SnapshotFiles(Disk disk) {
   /** Returns null if the file is missing or damaged. */
   @Nullable Snapshot readSnapshot(long endOffset) throws IOException {
     try {
-      return endOffset == 0
-          ? Snapshot.EMPTY
-          : createFile(endOffset)
-              .read(disk, Map.of(2, SnapshotV2::decodeSnapshot, 3, SnapshotV3::decodeSnapshot));
+      return endOffset == 0 ? Snapshot.EMPTY : createFile(endOffset).read(disk);
     } catch (MalformedMessageException e) {
       return null;
     }

@@ -16,14 +16,14 @@ import java.nio.ByteBuffer;
  *
  * @param logStartOffset identifies the log file, since each replacement starts at a higher offset
  */
-record SyncMarker(long logStartOffset, long syncedSizeBytes, long commitOffset) {
-  static final String FILE_NAME = "entries.synced";
+public record SyncMarker(long logStartOffset, long syncedSizeBytes, long commitOffset) {
+  public static final String FILE_NAME = "entries.synced";
   static final SyncMarker UNKNOWN = new SyncMarker(0, 0, 0);
   private static final int FORMAT_VERSION = 1;
   private static final int SIZE_BYTES = 40;
 
   /** Reads the marker. One that is missing or unreadable claims nothing. */
-  static SyncMarker readFrom(Disk disk, DiskFile file) throws IOException {
+  public static SyncMarker readFrom(Disk disk, DiskFile file) throws IOException {
     if (file.getSizeBytes() < SIZE_BYTES) {
       return UNKNOWN;
     }
@@ -38,7 +38,7 @@ record SyncMarker(long logStartOffset, long syncedSizeBytes, long commitOffset) 
     return new SyncMarker(bytes.getLong(), bytes.getLong(), bytes.getLong());
   }
 
-  void writeTo(DiskFile file) throws IOException {
+  public void writeTo(DiskFile file) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(SIZE_BYTES);
     bytes
         .putInt(0)

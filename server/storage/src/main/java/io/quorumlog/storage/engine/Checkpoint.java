@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -121,17 +120,7 @@ record Checkpoint(
         continue;
       }
       try {
-        Checkpoint copy =
-            getFile(name)
-                .read(
-                    disk,
-                    Map.of(
-                        CheckpointV3.FORMAT_VERSION,
-                        CheckpointV3::decodeCheckpoint,
-                        CheckpointV4.FORMAT_VERSION,
-                        CheckpointV4::decodeCheckpoint,
-                        CheckpointV5.FORMAT_VERSION,
-                        CheckpointV5::decodeCheckpoint));
+        Checkpoint copy = getFile(name).read(disk);
         if (copy != null) {
           copies.add(copy);
         }

@@ -196,10 +196,6 @@ public final class ProducerHistory {
         fields, startIndex, target.fields, target.startIndex, computeLength(getBatchCount()));
   }
 
-  int getNewestBaseSequence() {
-    return getBaseSequence(getBatchCount() - 1);
-  }
-
   boolean isEmpty() {
     return getBatchCount() == 0;
   }

@@ -94,10 +94,6 @@ public record StoredProducer(
     return ProducerHistory.fromStored(this).getLastEndOffset();
   }
 
-  public int getNewestBaseSequence() {
-    return ProducerHistory.fromStored(this).getNewestBaseSequence();
-  }
-
   /** Drops the batches that no retry is expected for. All must be committed. */
   public StoredProducer removeObsoleteBatches() {
     ProducerHistory history = ProducerHistory.fromStored(this);

@@ -35,9 +35,13 @@ final class DataArchives {
     for (NodeEntry node : directory.readManifest().nodes()) {
       Directories.deleteRecursively(directory.getDataDirectory(node.id()));
     }
+    extractArchive(archiveFile, directory.path());
+  }
+
+  static void extractArchive(Path archiveFile, Path outputDirectory) throws IOException {
     try (var archive = new ZipInputStream(Files.newInputStream(archiveFile))) {
       for (var entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-        Path file = directory.path().resolve(entry.getName());
+        Path file = outputDirectory.resolve(entry.getName());
         Files.createDirectories(file.getParent());
         Files.copy(archive, file);
       }

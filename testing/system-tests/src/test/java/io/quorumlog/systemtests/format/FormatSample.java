@@ -27,8 +27,7 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** What {@link FormatSampleGenerator} and {@link StoredFormatTest} both know of the sample. */
 final class FormatSample {
-  /** The sample of the current formats. Those of earlier releases are beside it. */
-  static final Path ARCHIVE_FILE = Path.of("src/test/resources/format-0.4.zip");
+  static final Path ARCHIVE_DIRECTORY = Path.of("src/test/resources");
 
   static final int BROKER_COUNT = 2;
 

@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
- * Writes {@link FormatSample#ARCHIVE_FILE}. Its name keeps it out of the test suite, and
- * docs/development/testing.md has the command that runs it.
+ * Writes a sample for {@link StoredFormatTest}. Its name keeps it out of the test suite, and
+ * bin/create-format-sample runs it.
  */
 class FormatSampleGenerator {
   private static final Map<String, String> KEEP_FOREVER = Map.of("retention.ms", "-1");
@@ -81,7 +81,7 @@ class FormatSampleGenerator {
       startReassignmentToStoppedBroker();
 
       killAllNodes();
-      DataArchives.writeArchive(cluster.getDirectory(), FormatSample.ARCHIVE_FILE);
+      DataArchives.writeArchive(cluster.getDirectory(), Path.of("target/format-sample.zip"));
     }
   }
 
@@ -131,6 +131,8 @@ class FormatSampleGenerator {
     startNode(1);
     waitUntil("broker 2 is fenced", () -> Clients.fetchLeaderId(admin, topic) == -1);
     admin.unregisterBroker(2).all().get();
+    Commands.runQuorumlog("confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 2)
+        .getSuccessfulOutput();
     waitUntil(
         "broker 1 leads",
         () -> {

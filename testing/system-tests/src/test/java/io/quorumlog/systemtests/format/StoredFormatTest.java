@@ -5,29 +5,33 @@ import static io.quorumlog.systemtests.Clients.waitUntil;
 import static io.quorumlog.systemtests.format.FormatSample.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.launcher.ClusterConfigurator;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.systemtests.Clients;
 import io.quorumlog.systemtests.Commands;
 import io.quorumlog.systemtests.security.SecuredCluster;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Starts nodes on data directories that earlier builds wrote, and checks their contents. */
 class StoredFormatTest {
-  private static final Path FIRST_ARCHIVE_FILE = Path.of("src/test/resources/format-0.1.zip");
-  private static final Path SECOND_ARCHIVE_FILE = Path.of("src/test/resources/format-0.2.zip");
-  private static final Path THIRD_ARCHIVE_FILE = Path.of("src/test/resources/format-0.3.zip");
   private static final List<String> FIRST_FILE_KINDS =
       List.of(
           ".lock",
@@ -44,54 +48,63 @@ class StoredFormatTest {
           "segment",
           "tail");
 
+  /** Up to 0.4, the names count samples. From 0.5 on, they state the feature level. */
+  static List<Arguments> listSamples() {
+    return IntStream.rangeClosed(2, FeatureLevels.LATEST)
+        .mapToObj(
+            number ->
+                Arguments.of(
+                    "format-0.%d.zip".formatted(number),
+                    Math.max(number, FeatureLevels.MIN_SUPPORTED)))
+        .toList();
+  }
+
   @Test
   void samplesHaveEveryKindOfFile() throws Exception {
-    assertThat(listFileKinds(FIRST_ARCHIVE_FILE)).hasSameElementsAs(FIRST_FILE_KINDS);
-    assertThat(listFileKinds(SECOND_ARCHIVE_FILE))
+    assertThat(listFileKinds("format-0.1.zip")).hasSameElementsAs(FIRST_FILE_KINDS);
+    assertThat(listFileKinds("format-0.2.zip"))
         .containsAll(FIRST_FILE_KINDS)
         .filteredOn(kind -> !FIRST_FILE_KINDS.contains(kind))
         .containsOnly("incarnations", "producers", "diverged");
-    assertThat(listFileKinds(FormatSample.ARCHIVE_FILE))
-        .containsAll(listFileKinds(SECOND_ARCHIVE_FILE))
-        .contains("witness-addresses");
+    for (int number = 4; number <= FeatureLevels.LATEST; number++) {
+      assertThat(listFileKinds("format-0.%d.zip".formatted(number)))
+          .containsAll(listFileKinds("format-0.2.zip"))
+          .contains("witness-addresses");
+    }
   }
 
   @Test
   void readsDataOfFirstRelease() throws Exception {
     try (var cluster =
         TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
-      restoreData(cluster, FIRST_ARCHIVE_FILE);
+      restoreData(cluster, "format-0.1.zip");
 
-      checkSample(cluster, List.of("orders", "prices", "moving", "pending"));
+      checkSample(
+          cluster,
+          List.of("orders", "prices", "moving", "pending"),
+          FeatureLevels.MIN_SUPPORTED,
+          /* raisesLevel= */ true);
       checkLogin(cluster);
     }
   }
 
-  @Test
-  void readsDataOfSecondRelease() throws Exception {
-    checkArchive(SECOND_ARCHIVE_FILE);
-  }
-
-  @Test
-  void readsDataOfThirdRelease() throws Exception {
-    checkArchive(THIRD_ARCHIVE_FILE);
-  }
-
-  @Test
-  void readsDataOfFourthRelease() throws Exception {
-    checkArchive(FormatSample.ARCHIVE_FILE);
-  }
-
-  private static void checkArchive(Path archiveFile) throws Exception {
+  @ParameterizedTest
+  @MethodSource("listSamples")
+  void readsDataOfLaterRelease(String archiveName, int expectedLevel) throws Exception {
     try (var cluster =
         TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
-      restoreData(cluster, archiveFile);
+      restoreData(cluster, archiveName);
       assertThat(runDump(cluster, 2, "diverged"))
           .contains("topic=\"recovered\"", "value=\"diverged\"");
       assertThat(runDump(cluster, 9001, "metadata-log"))
           .contains("SetRecoveryStates", "SetWalPositions", "PinTopic");
 
-      checkSample(cluster, List.of("orders", "prices", "moving", "pending", "recovered"));
+      checkSample(
+          cluster,
+          List.of("orders", "prices", "moving", "pending", "recovered"),
+          expectedLevel,
+          /* raisesLevel= */ archiveName.equals(
+              "format-0.%d.zip".formatted(FeatureLevels.LATEST - 1)));
       assertThat(readValues(cluster, FormatSample.RECOVERED.topic()))
           .containsExactly("shared", "elected");
       checkLogin(cluster);
@@ -105,11 +118,11 @@ class StoredFormatTest {
   @Test
   void readsDataOfPreviousFormat() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 1, Map.of())) {
-      restoreData(cluster, Path.of("src/test/resources/previous-format.zip"));
+      restoreData(cluster, "previous-format.zip");
       cluster.startStoppedNodes();
 
       try (Admin admin = Clients.createAdmin(cluster)) {
-        assertThat(fetchFeatureLevel(admin)).isEqualTo(5);
+        assertThat(fetchFeatureLevel(admin)).isEqualTo(FeatureLevels.MIN_SUPPORTED);
         assertThat(readValues(cluster, "parcels")).containsExactly("alpha", "beta");
         assertThat(fetchOffset(admin, "readers").offset()).isEqualTo(1);
       }
@@ -117,8 +130,8 @@ class StoredFormatTest {
   }
 
   /** Returns the file names without their numbers, and the directory's name for a diverged file. */
-  private static List<String> listFileKinds(Path archiveFile) throws Exception {
-    try (var archive = new ZipFile(archiveFile.toFile())) {
+  private static List<String> listFileKinds(String archiveName) throws Exception {
+    try (var archive = new ZipFile(FormatSample.ARCHIVE_DIRECTORY.resolve(archiveName).toFile())) {
       return archive.stream()
           .map(
               entry ->
@@ -131,7 +144,8 @@ class StoredFormatTest {
   }
 
   /** Starts the stopped {@code cluster}, and checks what the samples of all releases hold. */
-  private static void checkSample(TemporaryCluster cluster, List<String> topicNames)
+  private static void checkSample(
+      TemporaryCluster cluster, List<String> topicNames, int expectedLevel, boolean raisesLevel)
       throws Exception {
     // Before the start, because a node would repair what it cannot read from the others.
     checkFiles(cluster);
@@ -140,9 +154,25 @@ class StoredFormatTest {
 
     try (Admin admin = Clients.createAdmin(cluster)) {
       checkRecords(cluster, admin, producerId);
-      checkMetadata(admin, topicNames);
+      checkMetadata(admin, topicNames, expectedLevel);
       checkGroups(admin);
+      if (raisesLevel) {
+        raiseLevelAndRestart(cluster, admin);
+        checkRecords(cluster, admin, producerId);
+        checkMetadata(admin, topicNames, FeatureLevels.LATEST);
+        checkGroups(admin);
+      }
     }
+  }
+
+  private static void raiseLevelAndRestart(TemporaryCluster cluster, Admin admin) throws Exception {
+    var update = new FeatureUpdate((short) FeatureLevels.LATEST, FeatureUpdate.UpgradeType.UPGRADE);
+    admin
+        .updateFeatures(Map.of(FeatureLevels.FEATURE_NAME, update), new UpdateFeaturesOptions())
+        .all()
+        .get();
+    cluster.getProcesses().killNodes(cluster.getDirectory().readManifest().nodes());
+    cluster.startStoppedNodes();
   }
 
   private static void checkFiles(TemporaryCluster cluster) throws Exception {
@@ -177,8 +207,9 @@ class StoredFormatTest {
     assertThat(readValues(cluster, "moving")).containsExactly("moved");
   }
 
-  private static void checkMetadata(Admin admin, List<String> topicNames) throws Exception {
-    assertThat(fetchFeatureLevel(admin)).isEqualTo(5);
+  private static void checkMetadata(Admin admin, List<String> topicNames, int expectedLevel)
+      throws Exception {
+    assertThat(fetchFeatureLevel(admin)).isEqualTo(expectedLevel);
     assertThat(admin.listTopics().names().get()).hasSameElementsAs(topicNames);
     assertThat(admin.describeAcls(AclBindingFilter.ANY).values().get())
         .containsExactly(FormatSample.READ_ACL);
@@ -219,9 +250,15 @@ class StoredFormatTest {
     }
   }
 
-  private static void restoreData(TemporaryCluster cluster, Path archiveFile) throws Exception {
-    cluster.getProcesses().killNodes(cluster.getDirectory().readManifest().nodes());
-    DataArchives.restoreArchive(cluster.getDirectory(), archiveFile);
+  /** Follows the upgrade steps of the changelog, up to the start. */
+  private static void restoreData(TemporaryCluster cluster, String archiveName) throws Exception {
+    List<NodeEntry> nodes = cluster.getDirectory().readManifest().nodes();
+    cluster.getProcesses().killNodes(nodes);
+    DataArchives.restoreArchive(
+        cluster.getDirectory(), FormatSample.ARCHIVE_DIRECTORY.resolve(archiveName));
+    Commands.runQuorumlog(
+            Stream.concat(Stream.of("convert"), nodes.stream().map(NodeEntry::dataDir)).toArray())
+        .getSuccessfulOutput();
   }
 
   private static long readProducerId(TemporaryCluster cluster) throws Exception {
