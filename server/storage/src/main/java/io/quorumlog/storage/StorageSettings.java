@@ -24,6 +24,13 @@ public final class StorageSettings {
           60_000,
           0,
           "The age at which cached batches are replaced instead of growing the cache. A batch that has left the cache before a checkpoint has moved it costs a system call to read.");
+  public static final Setting<Integer> READ_THREADS =
+      Setting.ofInt(
+          "log.read.threads",
+          8,
+          1,
+          256,
+          "The most threads that read records from disk, and so the most concurrent device reads. They start on demand.");
   public static final Setting<Integer> CHECKPOINT_BYTES =
       Setting.ofInt(
           "log.checkpoint.bytes",
@@ -119,6 +126,7 @@ public final class StorageSettings {
           WAL_FILE_BYTES,
           CACHE_BYTES,
           CACHE_RETENTION,
+          READ_THREADS,
           CHECKPOINT_BYTES,
           CHECKPOINT_INTERVAL,
           INDEX_INTERVAL_BYTES,

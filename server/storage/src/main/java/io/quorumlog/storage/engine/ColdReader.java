@@ -1,5 +1,12 @@
 package io.quorumlog.storage.engine;
 
+import java.util.Iterator;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.storage.segment.BatchScan;
+import io.quorumlog.storage.segment.ExtentScan;
+import io.quorumlog.storage.segment.PageCache;
+import io.quorumlog.storage.segment.SegmentBlock;
+import io.quorumlog.storage.segment.SliceBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -36,44 +43,41 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads batches from files on a worker. Each read is planned on the event loop from immutable
+ * Reads batches from files in a {@link ReaderPool}. Each read is planned on the event loop from immutable
  * values, so it needs no lock; the caller discards the result if the log has changed meanwhile.
  */
 final class ColdReader {
 
   /** A batch that is not in a segment, in a form that the worker may read. */
   private interface TailBatch {
-    ByteBuf readBatch() throws IOException;
+    ByteBuf readBatch(FileReaders readers) throws IOException;
   }
 
   /** Beyond this, a timestamp search reads its batches from the WAL's files when its turn comes. */
   private static final int MAX_SEARCH_COPY_BYTES = 1 << 20;
 
   private final WriteAheadLog wal;
-  private final Worker worker;
-  private final int ioBufferBytes;
+  private final ReaderPool pool;
+  private final PageCache pageCache;
   private final PagePool pagePool = new PagePool();
 
   /** The cached batches that were copied for the timestamp searches in progress. */
   private long searchCopyBytes;
 
-  // Confined to the worker.
-  private final OpenFiles files;
-
-  private final SegmentReader segmentReader;
-  private @Nullable FrameReader frameReader;
-
-  ColdReader(Worker worker, Settings settings, Disk disk, WriteAheadLog wal, MemoryBudget budget) {
+  ColdReader(EventLoop loop, Settings settings, Disk disk, WriteAheadLog wal, MemoryBudget budget) {
     this.wal = wal;
-    this.worker = worker;
-    this.ioBufferBytes = WalSector.getIoBufferBytes(settings);
-    this.files = new OpenFiles(disk);
-    this.segmentReader =
-        new SegmentReader(
-            OpenFiles.createUncached(disk),
+    PageCache sharedPages =
+        new PageCache(
             Math.min(
                 settings.get(StorageSettings.CACHE_BYTES) * 2L,
                 budget.getLimitBytes(MemoryBudget.Pool.STORAGE_BUFFERS) / 2));
+    this.pageCache = sharedPages;
+    int threadCount = settings.get(StorageSettings.READ_THREADS);
+    int walBufferBytes = WalSector.getIoBufferBytes(settings);
+    int fileCount = Math.ceilDiv(2 * OpenFiles.MAX_OPEN_FILES, Math.max(2, threadCount));
+    this.pool =
+        new ReaderPool(
+            loop, threadCount, () -> new FileReaders(disk, sharedPages, walBufferBytes, fileCount));
   }
 
   /** Implements {@code ReadableLog.readFromDisk}. */
@@ -87,19 +91,27 @@ final class ColdReader {
       Consumer<LogSlice> onRead,
       Consumer<IOException> onFailure) {
     CopiedSlice slice = new CopiedSlice(fromOffset, pagePool, maxBytes);
-    Consumer<LogSlice> onFilled =
+    Consumer<CopiedSlice> onFilled =
         _ -> {
           slice.releaseSparePages();
           onRead.accept(slice);
         };
+    pool.submitRead(
+        planRead(partitionId, log, segments, slice, toOffset, maxBytes), onFilled, onFailure);
+  }
+
+  /** Returns the read that fills the empty {@code slice}. */
+  private <T extends SliceBuilder> ReaderPool.Read<T> planRead(
+      PartitionId partitionId,
+      LogState log,
+      List<Segment> segments,
+      T slice,
+      long toOffset,
+      int maxBytes) {
+    long fromOffset = slice.getEndOffset();
     if (fromOffset < log.getCheckpointedOffset()) {
-      List<Extent> extents = log.extents;
-      worker.submit(
-          () ->
-              segmentReader.readBatches(partitionId, extents, segments, slice, toOffset, maxBytes),
-          onFilled,
-          onFailure);
-      return;
+      var scan = new BatchScan(partitionId, log.extents, segments, slice, toOffset, maxBytes);
+      return readers -> scan.runStep(readers.getSegmentReader()) ? null : slice;
     }
     int fromIndex = log.tail.findBatch(fromOffset);
     int toIndex = log.tail.findReadEnd(fromIndex, toOffset, maxBytes);
@@ -107,11 +119,10 @@ final class ColdReader {
     for (int index = fromIndex; index < toIndex; index++) {
       batches.add(planBatch(log.tail, index));
     }
-    worker.submit(
-        () -> {
+    return readers -> {
           try {
             for (TailBatch batch : batches) {
-              slice.addBatches(batch.readBatch(), toOffset, maxBytes);
+              slice.addBatches(batch.readBatch(readers), toOffset, maxBytes);
             }
           } catch (DamagedDataException e) {
             // As in a segment, only the read that starts at the damage fails.
@@ -120,9 +131,7 @@ final class ColdReader {
             }
           }
           return slice;
-        },
-        onFilled,
-        onFailure);
+        };
   }
 
   /** Implements {@code PartitionLog.findReadableOffset}. */
@@ -133,7 +142,6 @@ final class ColdReader {
       long fromOffset,
       Consumer<Long> onFound,
       Consumer<IOException> onFailure) {
-    List<Extent> extents = log.extents;
     long endOffset = log.endOffset;
     Map<Long, TailBatch> batchesByOffset = new LinkedHashMap<>();
     long offset = Math.max(fromOffset, log.getCheckpointedOffset());
@@ -146,23 +154,29 @@ final class ColdReader {
       offset = log.tail.getEndOffset(index);
     }
     long cachedOffset = offset;
-    worker.submit(
-        () -> {
-          for (Extent extent : extents) {
+    Iterator<Map.Entry<Extent, Segment>> candidates =
+        log.extents.stream()
+            .filter(extent -> Math.max(fromOffset, extent.startOffset()) < extent.endOffset())
+            .flatMap(
+                extent ->
+                    Segment.selectSegments(segments, extent).stream()
+                        .map(segment -> Map.entry(extent, segment)))
+            .iterator();
+    pool.<Long>submitRead(
+        readers -> {
+          if (candidates.hasNext()) {
+            Map.Entry<Extent, Segment> candidate = candidates.next();
+            Extent extent = candidate.getKey();
             long minOffset = Math.max(fromOffset, extent.startOffset());
-            if (minOffset >= extent.endOffset()) {
-              continue;
-            }
-            for (Segment segment : Segment.selectSegments(segments, extent)) {
-              long intactOffset = segmentReader.findIntactOffset(segment, partitionId, minOffset);
-              if (intactOffset >= 0 && intactOffset < extent.endOffset()) {
-                return Math.max(minOffset, intactOffset);
-              }
-            }
+            long intactOffset =
+                readers.getSegmentReader().findIntactOffset(candidate.getValue(), partitionId, minOffset);
+            return intactOffset >= 0 && intactOffset < extent.endOffset()
+                ? Long.valueOf(Math.max(minOffset, intactOffset))
+                : null;
           }
           for (Map.Entry<Long, TailBatch> batch : batchesByOffset.entrySet()) {
             try {
-              batch.getValue().readBatch();
+              batch.getValue().readBatch(readers);
               return batch.getKey();
             } catch (DamagedDataException _) {
               // A later batch may be intact.
@@ -183,7 +197,6 @@ final class ColdReader {
       Consumer<TimestampSearch> onFound,
       Consumer<IOException> onFailure) {
     long startOffset = scan.getStartOffset();
-    List<Extent> extents = log.extents;
     // The first match of the tail may lie below the start offset, in which case the second decides.
     List<TailBatch> batches = new ArrayList<>();
     long previousCopyBytes = searchCopyBytes;
@@ -196,26 +209,32 @@ final class ColdReader {
       }
     }
     long copyBytes = searchCopyBytes - previousCopyBytes;
-    worker.submit(
-        () -> {
-          for (Extent extent : extents) {
-            if (extent.endOffset() > startOffset && scan.canMatch(extent.maxTimestampMillis())) {
-              segmentReader.visitBlocks(
-                  Segment.selectSegments(segments, extent),
-                  partitionId,
-                  Math.max(startOffset, extent.startOffset()),
-                  (segment, block) -> {
-                    if (scan.canMatch(block.maxTimestampMillis())) {
-                      scan.scanBatches(
-                          segmentReader.readBlock(segment, block), extent.startOffset());
-                    }
-                    return scan.canMatch(extent.maxTimestampMillis())
-                        && block.endOffset() < extent.endOffset();
-                  });
+    var extentScan =
+        new ExtentScan(partitionId, log.extents, segments) {
+          @Override
+          protected long selectStartOffset(Extent extent) {
+            return extent.endOffset() > startOffset && scan.canMatch(extent.maxTimestampMillis())
+                ? Math.max(startOffset, extent.startOffset())
+                : SKIP_EXTENT;
+          }
+
+          @Override
+          protected boolean visitBlock(
+              SegmentReader reader, Extent extent, Segment segment, SegmentBlock block)
+              throws IOException {
+            if (scan.canMatch(block.maxTimestampMillis())) {
+              scan.scanBatches(reader.readBlock(segment, block), extent.startOffset());
             }
+            return scan.canMatch(extent.maxTimestampMillis());
+          }
+        };
+    pool.submitRead(
+        readers -> {
+          if (extentScan.runStep(readers.getSegmentReader())) {
+            return null;
           }
           for (TailBatch batch : batches) {
-            scan.scanBatches(batch.readBatch(), startOffset);
+            scan.scanBatches(batch.readBatch(readers), startOffset);
           }
           return scan.getResult();
         },
@@ -234,45 +253,21 @@ final class ColdReader {
    * submitted so far.
    */
   void closeFiles(List<String> names, Runnable onClosed) {
-    runAfterReads(
-        () -> {
-          for (String name : names) {
-            files.closeFile(name);
-          }
-          segmentReader.close();
-        },
-        onClosed);
+    pool.runAfterReads(readers -> readers.closeFiles(names), onClosed);
   }
 
   /** Frees the cached pages that no read has used since the previous call. */
   void releaseUnusedPages() {
-    runAfterReads(segmentReader::releaseUnusedPages, () -> {});
+    pageCache.releaseUnusedPages();
   }
 
   /** Makes later reads come from the device. */
   void clearCache() {
-    runAfterReads(segmentReader::clearCache, () -> {});
+    pageCache.clear();
   }
 
   void close(Runnable onClosed) {
-    runAfterReads(
-        () -> {
-          files.close();
-          segmentReader.close();
-        },
-        onClosed);
-  }
-
-  private void runAfterReads(Closeable closeable, Runnable onClosed) {
-    worker.submit(
-        () -> {
-          closeable.close();
-          return true;
-        },
-        _ -> onClosed.run(),
-        error -> {
-          throw new UncheckedIOException(error);
-        });
+    pool.runAfterReads(FileReaders::close, onClosed);
   }
 
   /** Only a follower has committed batches that it has not synced, and no client searches it. */
@@ -294,18 +289,13 @@ final class ColdReader {
     if (position >= wal.getBuffer().getStartPosition()) {
       ByteBuf copy = Unpooled.wrappedBuffer(new byte[sizeBytes]).clear();
       wal.getBuffer().copyBytes(position, sizeBytes, copy);
-      return () -> copy;
+      return _ -> copy;
     }
     return planFileRead(position, sizeBytes);
   }
 
   private TailBatch planFileRead(long position, int sizeBytes) {
     WalFrame frame = wal.findFrame(position);
-    return () -> {
-      if (frameReader == null) {
-        frameReader = new FrameReader(files, ByteBuffer.allocateDirect(ioBufferBytes));
-      }
-      return frameReader.readBatch(frame, position, sizeBytes);
-    };
+    return readers -> readers.readWalBatch(frame, position, sizeBytes);
   }
 }

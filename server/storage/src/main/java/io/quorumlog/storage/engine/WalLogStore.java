@@ -105,10 +105,9 @@ public final class WalLogStore implements LogStore {
             recovered.end(),
             this::handleSync);
     wal.applyCheckpoint(recovered.checkpoint().walStart(), recovered.checkpoint().tailFrames());
-    Worker readWorker = loop.createWorker("log-read");
     this.coldReader =
         new ColdReader(
-            new BatchingWorker(loop, readWorker),
+            loop,
             settings,
             recovered.disk(),
             wal,
@@ -143,7 +142,7 @@ public final class WalLogStore implements LogStore {
             loop,
             settings,
             recovered.disk(),
-            readWorker,
+            loop.createWorker("disk-space"),
             wal::getDiskBytesSinceCheckpoint,
             this::handleDiskSpace);
     wal.setDiskFullListener(this::handleFailedWrite);

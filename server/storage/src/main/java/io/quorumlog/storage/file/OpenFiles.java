@@ -16,7 +16,7 @@ import java.util.Set;
 
 /** A bounded cache of files that one worker reads. */
 public final class OpenFiles implements Closeable {
-  private static final int MAX_OPEN_FILES = 128;
+  public static final int MAX_OPEN_FILES = 128;
 
   private final Disk disk;
   private final boolean isUncached;
@@ -36,6 +36,7 @@ public final class OpenFiles implements Closeable {
 
   private final Set<String> badSectorFileNames = new HashSet<>();
   private long badSectorReadCount;
+  private int maxFileCount = MAX_OPEN_FILES;
 
   /** Likewise removes the delays, from a device failure until the next successful read. */
   private boolean isDeviceFailing;
@@ -58,6 +59,12 @@ public final class OpenFiles implements Closeable {
   /** Returns a cache that also finds {@link UnreadableFiles} by their former names. */
   public static OpenFiles createWithRetainedFiles(Disk disk) {
     return new OpenFiles(disk, false, true);
+  }
+
+  /** Lowers the limit of this empty cache, and returns the cache. */
+  public OpenFiles limitFileCount(int fileCount) {
+    maxFileCount = fileCount;
+    return this;
   }
 
   /**
@@ -175,7 +182,7 @@ public final class OpenFiles implements Closeable {
     if (!disk.containsFile(storedName)) {
       throw new DamagedDataException(storedName + " is missing");
     }
-    if (filesByName.size() == MAX_OPEN_FILES) {
+    if (filesByName.size() == maxFileCount) {
       filesByName.pollFirstEntry().getValue().close();
     }
     filesByName.put(

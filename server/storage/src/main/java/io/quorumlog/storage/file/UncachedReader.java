@@ -17,6 +17,7 @@ public final class UncachedReader {
   private String bufferFileName = "";
   private long bufferFileOffset;
   private int bufferedBytes;
+  private long deviceReadCount;
 
   /** {@code files} must open uncached files. */
   public UncachedReader(OpenFiles files) {
@@ -39,14 +40,27 @@ public final class UncachedReader {
   public void readRange(String name, long fileOffset, ByteBuffer target, long readAheadOffset)
       throws IOException {
     for (long offset = fileOffset; target.hasRemaining(); ) {
-      if (!containsRange(name, offset, 1)) {
-        fillBuffer(name, offset, target.remaining(), readAheadOffset - offset);
-      }
-      int skippedBytes = (int) (offset - bufferFileOffset);
-      int length = Math.min(target.remaining(), bufferedBytes - skippedBytes);
-      target.put(buffer.slice(skippedBytes, length));
-      offset += length;
+      ByteBuffer piece = viewRange(name, offset, target.remaining(), readAheadOffset);
+      offset += piece.remaining();
+      target.put(piece);
     }
+  }
+
+  /**
+   * Like {@link #readRange}, but returns a view that is valid until the next call. It may hold only
+   * a prefix of the range, unless the range is within one aligned page.
+   */
+  public ByteBuffer viewRange(String name, long fileOffset, int sizeBytes, long readAheadOffset)
+      throws IOException {
+    if (!containsRange(name, fileOffset, 1)) {
+      fillBuffer(name, fileOffset, sizeBytes, readAheadOffset - fileOffset);
+    }
+    int skippedBytes = (int) (fileOffset - bufferFileOffset);
+    return buffer.slice(skippedBytes, Math.min(sizeBytes, bufferedBytes - skippedBytes));
+  }
+
+  public long getDeviceReadCount() {
+    return deviceReadCount;
   }
 
   public boolean containsRange(String name, long fileOffset, int sizeBytes) {
@@ -74,6 +88,7 @@ public final class UncachedReader {
     bufferedBytes = 0;
     bufferFileName = name;
     bufferFileOffset = fileOffset - skippedBytes;
+    deviceReadCount++;
     try {
       files.read(name, bufferFileOffset, buffer.slice(0, length));
       bufferedBytes = length;

@@ -7,13 +7,10 @@ import io.quorumlog.storage.LogSlice;
 import java.util.ArrayDeque;
 
 /** A slice that owns a heap copy of its batches. */
-public final class CopiedSlice implements LogSlice {
+public final class CopiedSlice extends SliceBuilder {
   private final ArrayDeque<byte[]> pages = new ArrayDeque<>();
   private final ArrayDeque<byte[]> sparePages;
   private final PagePool pool;
-  private int sizeBytes;
-  private long endOffset;
-  private boolean hasRecords;
 
   /** Creates a slice that shares its memory with no other. */
   public CopiedSlice(long fromOffset) {
@@ -22,66 +19,29 @@ public final class CopiedSlice implements LogSlice {
 
   /** Takes pages for {@code expectedBytes} now, so that a worker can fill them. */
   public CopiedSlice(long fromOffset, PagePool pool, int expectedBytes) {
-    this.endOffset = fromOffset;
+    super(fromOffset);
     this.pool = pool;
     this.sparePages = pool.takePages(expectedBytes);
   }
 
-  /**
-   * Adds those of {@code batches} that follow this slice and are within the limits, and returns
-   * whether more may fit.
-   */
-  public boolean addBatches(ByteBuf batches, long toOffset, int maxBytes) {
-    int index = 0;
-    while (index < batches.writerIndex() && BatchHeader.getEndOffset(batches, index) <= endOffset) {
-      index += BatchHeader.getBatchSizeBytes(batches, index);
-    }
-    int startIndex = index;
-    int previousBytes = sizeBytes;
-    while (index < batches.writerIndex()) {
-      int batchBytes = BatchHeader.getBatchSizeBytes(batches, index);
-      if (BatchHeader.getEndOffset(batches, index) > toOffset
-          || (sizeBytes > 0 && batchBytes > maxBytes - sizeBytes)) {
-        break;
-      }
-      endOffset = BatchHeader.getEndOffset(batches, index);
-      hasRecords |= batchBytes > BatchHeader.SIZE_BYTES;
-      sizeBytes += batchBytes;
-      index += batchBytes;
-    }
-    for (int position = previousBytes; position < sizeBytes; ) {
-      int pageIndex = position % PagePool.PAGE_BYTES;
+  @Override
+  protected void appendBytes(ByteBuf source, int index, int length) {
+    for (int copiedBytes = 0; copiedBytes < length; ) {
+      int pageIndex = (getSizeBytes() + copiedBytes) % PagePool.PAGE_BYTES;
       if (pageIndex == 0) {
         pages.add(sparePages.isEmpty() ? new byte[PagePool.PAGE_BYTES] : sparePages.remove());
       }
-      int length = Math.min(sizeBytes - position, PagePool.PAGE_BYTES - pageIndex);
-      batches.getBytes(startIndex + position - previousBytes, pages.getLast(), pageIndex, length);
-      position += length;
+      int pieceBytes = Math.min(length - copiedBytes, PagePool.PAGE_BYTES - pageIndex);
+      source.getBytes(index + copiedBytes, pages.getLast(), pageIndex, pieceBytes);
+      copiedBytes += pieceBytes;
     }
-    return index == batches.writerIndex()
-        && endOffset < toOffset
-        && (sizeBytes == 0 || sizeBytes < maxBytes);
-  }
-
-  @Override
-  public int getSizeBytes() {
-    return sizeBytes;
-  }
-
-  @Override
-  public long getEndOffset() {
-    return endOffset;
-  }
-
-  @Override
-  public boolean hasRecords() {
-    return hasRecords;
   }
 
   @Override
   public void writeTo(ByteBuf output) {
+    int sizeBytes = getSizeBytes();
     if (sizeBytes > 0 && pages.isEmpty()) {
-      throw new InvariantViolationException("use of a released slice with endOffset=" + endOffset);
+      throw new InvariantViolationException("use of a released slice with endOffset=" + getEndOffset());
     }
     output.ensureWritable(sizeBytes);
     int remainingBytes = sizeBytes;

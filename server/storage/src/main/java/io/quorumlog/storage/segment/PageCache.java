@@ -1,5 +1,7 @@
 package io.quorumlog.storage.segment;
 
+import java.util.List;
+import java.util.stream.Stream;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.file.UncachedReader;
 import java.io.IOException;
@@ -10,15 +12,16 @@ import java.util.LinkedHashMap;
 /**
  * The recently read pages of segments' indexes and small blocks, in direct memory. One page serves
  * dozens of sparse partitions, each of which would otherwise read it from the device. Files are
- * immutable and their numbers are not reused, so no page is ever outdated. It belongs to one
- * worker.
+ * immutable and their numbers are not reused, so no page is ever outdated. Thread-safe.
  */
-final class PageCache {
+public final class PageCache {
   private static final int PAGE_BYTES = Disk.UNCACHED_ALIGNMENT_BYTES;
   private static final int MAX_READ_AHEAD_PAGE_COUNT = 16;
 
   /** A small cache reads less ahead, so that it holds the pages of at least this many misses. */
   private static final int MIN_CACHED_MISS_COUNT = 256;
+
+  private static final int LOAD_LOCK_COUNT = 61;
 
   private record PageKey(int fileNumber, long fileOffset) {}
 
@@ -27,90 +30,125 @@ final class PageCache {
     int lastUsePeriod;
   }
 
-  private final UncachedReader reader;
   private final long maxPageCount;
   private final int readAheadBytes;
   private final LinkedHashMap<PageKey, Page> pages = new LinkedHashMap<>(16, 0.75f, true);
   private final ArrayDeque<Page> freePages = new ArrayDeque<>();
   private int period;
 
-  PageCache(UncachedReader reader, long maxBytes) {
-    this.reader = reader;
+  /**
+   * One is held during each device read, so that threads which miss the same pages read them once.
+   */
+  private final List<Object> loadLocks = Stream.generate(Object::new).limit(LOAD_LOCK_COUNT).toList();
+
+  public PageCache(long maxBytes) {
     this.maxPageCount = Math.max(1, maxBytes / PAGE_BYTES);
     this.readAheadBytes =
         PAGE_BYTES * Math.clamp(maxPageCount / MIN_CACHED_MISS_COUNT, 1, MAX_READ_AHEAD_PAGE_COUNT);
   }
 
   /** Fills {@code target} with unverified bytes from {@code fileOffset}. */
-  void readRange(Segment segment, long fileOffset, ByteBuffer target) throws IOException {
-    for (long offset = fileOffset; target.hasRemaining(); ) {
-      int skippedBytes = Math.floorMod(offset, PAGE_BYTES);
-      int length = Math.min(target.remaining(), PAGE_BYTES - skippedBytes);
-      target.put(
-          target.position(), loadPage(segment, offset - skippedBytes, 0), skippedBytes, length);
-      target.position(target.position() + length);
-      offset += length;
-    }
+  void readRange(UncachedReader reader, Segment segment, long fileOffset, ByteBuffer target)
+      throws IOException {
+    readRange(reader, segment, fileOffset, target, PAGE_BYTES);
   }
 
   /**
    * Reads like {@link #readRange}. A miss also loads the following pages in the same device read,
    * because they hold the topic's next partitions, which the same consumer or follower asks for.
    */
-  void readRangeAndAhead(Segment segment, long fileOffset, ByteBuffer target) throws IOException {
-    long endOffset = fileOffset + target.remaining();
-    long missOffset = fileOffset - Math.floorMod(fileOffset, PAGE_BYTES);
-    while (missOffset < endOffset && containsPage(segment, missOffset)) {
-      missOffset += PAGE_BYTES;
-    }
-    if (missOffset < endOffset) {
-      long limitOffset = Math.min(missOffset + readAheadBytes, segment.getFileBytes());
-      long aheadOffset = missOffset + PAGE_BYTES;
-      while (aheadOffset < limitOffset && !containsPage(segment, aheadOffset)) {
-        aheadOffset += PAGE_BYTES;
-      }
-      loadPage(segment, missOffset, aheadOffset);
-      // After a read error the reader holds only the required page.
-      for (long offset = missOffset + PAGE_BYTES;
-          offset < aheadOffset && reader.containsRange(segment.getFileName(), offset, PAGE_BYTES);
-          offset += PAGE_BYTES) {
-        loadPage(segment, offset, 0);
-      }
-    }
-    readRange(segment, fileOffset, target);
+  void readRangeAndAhead(UncachedReader reader, Segment segment, long fileOffset, ByteBuffer target)
+      throws IOException {
+    readRange(reader, segment, fileOffset, target, readAheadBytes);
   }
 
   /** Frees the pages that were not used since the previous call, so that the cache stays small. */
-  void releaseUnusedPages() {
+  public synchronized void releaseUnusedPages() {
     while (!pages.isEmpty() && pages.firstEntry().getValue().lastUsePeriod != period) {
       freePages.add(pages.pollFirstEntry().getValue());
     }
     period++;
   }
 
-  void clear() {
+  public synchronized void clear() {
     freePages.addAll(pages.values());
     pages.clear();
   }
 
-  private boolean containsPage(Segment segment, long fileOffset) {
-    return pages.containsKey(new PageKey(segment.fileNumber(), fileOffset));
+  private void readRange(
+      UncachedReader reader, Segment segment, long fileOffset, ByteBuffer target, int loadBytes)
+      throws IOException {
+    long targetFileOffset = fileOffset - target.position();
+    while (target.hasRemaining()) {
+      long offset = targetFileOffset + target.position();
+      if (!copyFromPage(segment, offset, target)) {
+        long lockNumber = segment.fileNumber() + offset / readAheadBytes;
+        synchronized (loadLocks.get(Math.floorMod(lockNumber, LOAD_LOCK_COUNT))) {
+          if (!copyFromPage(segment, offset, target)) {
+            loadPages(reader, segment, offset, target, loadBytes);
+          }
+        }
+      }
+    }
   }
 
-  private ByteBuffer loadPage(Segment segment, long fileOffset, long readAheadOffset)
+  /** Caches the page of {@code fileOffset} and its missing successors, and copies from the first. */
+  private void loadPages(
+      UncachedReader reader, Segment segment, long fileOffset, ByteBuffer target, int loadBytes)
       throws IOException {
-    var key = new PageKey(segment.fileNumber(), fileOffset);
-    Page page = pages.get(key);
+    long pageOffset = getPageOffset(fileOffset);
+    long limitOffset = Math.min(pageOffset + loadBytes, segment.getFileBytes());
+    long aheadOffset = pageOffset + PAGE_BYTES;
+    while (aheadOffset < limitOffset && !containsPage(segment, aheadOffset)) {
+      aheadOffset += PAGE_BYTES;
+    }
+    String name = segment.getFileName();
+    ByteBuffer firstPage = reader.viewRange(name, pageOffset, PAGE_BYTES, aheadOffset);
+    storePage(segment, pageOffset, firstPage);
+    copyBytes(firstPage, fileOffset, target);
+    // After a read error the reader holds only the required page.
+    for (long offset = pageOffset + PAGE_BYTES;
+        offset < aheadOffset && reader.containsRange(name, offset, PAGE_BYTES);
+        offset += PAGE_BYTES) {
+      storePage(segment, offset, reader.viewRange(name, offset, PAGE_BYTES, 0));
+    }
+  }
+
+  private synchronized boolean containsPage(Segment segment, long pageOffset) {
+    return pages.containsKey(new PageKey(segment.fileNumber(), pageOffset));
+  }
+
+  /** Returns false if the page of {@code fileOffset} is not cached. */
+  private synchronized boolean copyFromPage(Segment segment, long fileOffset, ByteBuffer target) {
+    Page page = pages.get(new PageKey(segment.fileNumber(), getPageOffset(fileOffset)));
     if (page == null) {
+      return false;
+    }
+    page.lastUsePeriod = period;
+    copyBytes(page.bytes, fileOffset, target);
+    return true;
+  }
+
+  private synchronized void storePage(Segment segment, long pageOffset, ByteBuffer bytes) {
+    var key = new PageKey(segment.fileNumber(), pageOffset);
+    if (!pages.containsKey(key)) {
       if (freePages.isEmpty()) {
         freePages.add(pages.size() < maxPageCount ? new Page() : pages.pollFirstEntry().getValue());
       }
-      reader.readRange(
-          segment.getFileName(), fileOffset, freePages.getFirst().bytes.clear(), readAheadOffset);
-      page = freePages.removeFirst();
+      Page page = freePages.removeFirst();
+      page.bytes.put(0, bytes, 0, PAGE_BYTES);
+      page.lastUsePeriod = period;
       pages.put(key, page);
     }
-    page.lastUsePeriod = period;
-    return page.bytes;
+  }
+
+  private static void copyBytes(ByteBuffer page, long fileOffset, ByteBuffer target) {
+    int skippedBytes = Math.floorMod(fileOffset, PAGE_BYTES);
+    int length = Math.min(target.remaining(), PAGE_BYTES - skippedBytes);
+    target.put(target.position(), page, skippedBytes, length).position(target.position() + length);
+  }
+
+  private static long getPageOffset(long fileOffset) {
+    return fileOffset - Math.floorMod(fileOffset, PAGE_BYTES);
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.segment;
 
+import io.quorumlog.storage.segment.SparseSearch.Order;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -28,20 +29,6 @@ public final class SegmentReader implements Closeable {
     boolean visitBlock(Segment segment, SegmentBlock block) throws IOException;
   }
 
-  /** How an element of a sorted sequence relates to the search target. */
-  private enum Order {
-    BEFORE,
-    NOT_BEFORE,
-    UNKNOWN
-  }
-
-  private interface Comparison {
-    Order compareElement(int index) throws IOException;
-  }
-
-  /** Bounds the time for which one read of a sparse partition occupies the worker. */
-  private static final int MAX_BLOCKS_PER_READ = 256;
-
   private static final int MAX_REUSED_BLOCK_BYTES = 1 << 20;
 
   /** From this size on, reading whole pages for one partition wastes at most half as much again. */
@@ -55,9 +42,14 @@ public final class SegmentReader implements Closeable {
 
   /** Reads through {@code files}, and keeps up to {@code cacheBytes} of pages. */
   public SegmentReader(OpenFiles files, long cacheBytes) {
+    this(files, new PageCache(cacheBytes));
+  }
+
+  /** Reads through {@code files}, and shares {@code pageCache} with other readers. */
+  public SegmentReader(OpenFiles files, PageCache pageCache) {
     this.files = files;
     this.reader = new UncachedReader(files);
-    this.pageCache = new PageCache(reader, cacheBytes);
+    this.pageCache = pageCache;
   }
 
   /** Closes all files. Later reads open them again. */
@@ -72,9 +64,13 @@ public final class SegmentReader implements Closeable {
     return files.getBadSectorReadCount();
   }
 
-  /** Frees the cached pages that were not used since the previous call. */
-  public void releaseUnusedPages() {
-    pageCache.releaseUnusedPages();
+  public long getDeviceReadCount() {
+    return reader.getDeviceReadCount();
+  }
+
+  /** Makes the next read of a large block come from the device. */
+  public void clearBuffer() {
+    reader.clear();
   }
 
   /** Makes later reads come from the device. */
@@ -93,87 +89,21 @@ public final class SegmentReader implements Closeable {
   public boolean visitBlocks(
       List<Segment> segments, PartitionId partitionId, long fromOffset, BlockVisitor visitor)
       throws IOException {
-    return visitBlocks(segments, partitionId, fromOffset, true, visitor);
+    return visitBlocks(new BlockScan(segments, partitionId, fromOffset, true), visitor);
   }
 
   /** Like {@link #visitBlocks}, for a file whose blocks hold no batches. */
   public boolean visitOpaqueBlocks(
       Segment segment, PartitionId partitionId, long fromOffset, BlockVisitor visitor)
       throws IOException {
-    return visitBlocks(List.of(segment), partitionId, fromOffset, false, visitor);
+    return visitBlocks(new BlockScan(List.of(segment), partitionId, fromOffset, false), visitor);
   }
 
-  /**
-   * @param holdsBatches whether a block's first batch can prove that the damaged entries or files
-   *     before it hold none of the requested offsets
-   */
-  private boolean visitBlocks(
-      List<Segment> segments,
-      PartitionId partitionId,
-      long fromOffset,
-      boolean holdsBatches,
-      BlockVisitor visitor)
-      throws IOException {
-    int firstIndex =
-        segments.size() == 1
-            ? 0
-            : findFirstNotBefore(
-                segments.size(),
-                index -> compareSegment(segments.get(index), partitionId, fromOffset));
-    long nextOffset = fromOffset;
-    DamagedDataException skippedDamage = null;
-    for (Segment segment : segments.subList(firstIndex, segments.size())) {
-      int index = segment.blockCount();
-      try {
-        index = findBlock(segment, partitionId, fromOffset);
-      } catch (DamagedDataException e) {
-        skippedDamage = e;
-      }
-      DamagedDataException earlierFileDamage = skippedDamage;
-      for (; index < segment.blockCount(); index++) {
-        SegmentBlock block;
-        try {
-          block = readEntry(segment, index);
-        } catch (DamagedDataException e) {
-          if (followsLastBlock(segment, partitionId, index)) {
-            break;
-          }
-          skippedDamage = e;
-          continue;
-        }
-        if (!block.partitionId().equals(partitionId)) {
-          break;
-        }
-        if (block.isFirst()) {
-          skippedDamage = earlierFileDamage;
-        }
-        if (skippedDamage != null
-            && (!holdsBatches
-                || readBlock(segment, block).getLong(BatchHeader.BASE_OFFSET) > nextOffset)) {
-          throw skippedDamage;
-        }
-        skippedDamage = null;
-        nextOffset = block.endOffset();
-        if (!visitor.visitBlock(segment, block)) {
-          return false;
-        }
-      }
+  private boolean visitBlocks(BlockScan scan, BlockVisitor visitor) throws IOException {
+    while (scan.runStep(this, visitor)) {
+      // The visitor does the work.
     }
-    if (skippedDamage != null) {
-      throw skippedDamage;
-    }
-    return true;
-  }
-
-  /** Returns whether the entry before {@code index} is known to be the partition's last. */
-  private boolean followsLastBlock(Segment segment, PartitionId partitionId, int index)
-      throws IOException {
-    try {
-      SegmentBlock previous = index == 0 ? null : readEntry(segment, index - 1);
-      return previous != null && previous.isLast() && previous.partitionId().equals(partitionId);
-    } catch (DamagedDataException _) {
-      return false;
-    }
+    return !scan.isStopped();
   }
 
   /**
@@ -189,50 +119,9 @@ public final class SegmentReader implements Closeable {
       int maxBytes)
       throws IOException {
     reader.clear();
-    var visitor =
-        new BlockVisitor() {
-          int blockCount;
-          long extentEndOffset;
-          boolean hasCapacity = true;
-
-          @Override
-          public boolean visitBlock(Segment segment, SegmentBlock block) throws IOException {
-            if (slice.getSizeBytes() > 0 && block.sizeBytes() > maxBytes - slice.getSizeBytes()) {
-              // The next read would need this block again.
-              hasCapacity = false;
-              return false;
-            }
-            ByteBuf batches =
-                readBlock(
-                    segment,
-                    block,
-                    maxBytes - slice.getSizeBytes(),
-                    getBlockBuffer(block.sizeBytes()));
-            // The blocks after the extent's end may be the damaged ones that a patch has replaced.
-            boolean fits = slice.addBatches(batches, Math.min(toOffset, extentEndOffset), maxBytes);
-            hasCapacity =
-                (fits || slice.getEndOffset() >= extentEndOffset)
-                    && slice.getEndOffset() < toOffset
-                    && slice.getSizeBytes() < Math.max(1, maxBytes)
-                    && ++blockCount < MAX_BLOCKS_PER_READ;
-            return hasCapacity && block.endOffset() < extentEndOffset;
-          }
-        };
-    try {
-      for (int index = 0; index < extents.size() && visitor.hasCapacity; index++) {
-        Extent extent = extents.get(index);
-        if (extent.endOffset() > slice.getEndOffset()) {
-          visitor.extentEndOffset = extent.endOffset();
-          visitBlocks(
-              Segment.selectSegments(segments, extent), partitionId, slice.getEndOffset(), visitor);
-        }
-      }
-    } catch (DamagedDataException e) {
-      clearCache();
-      // The next read begins at the damage, and reports it.
-      if (slice.getSizeBytes() == 0) {
-        throw e;
-      }
+    var scan = new BatchScan(partitionId, extents, segments, slice, toOffset, maxBytes);
+    while (scan.runStep(this)) {
+      // The scan fills the slice.
     }
     return slice;
   }
@@ -289,6 +178,12 @@ public final class SegmentReader implements Closeable {
     return readBlock(segment, block, readAheadBytes, new byte[block.sizeBytes()]);
   }
 
+  /** Like {@link #readBlock}, but the result is valid only until the next call. */
+  ByteBuf readTransientBlock(Segment segment, SegmentBlock block, int readAheadBytes)
+      throws IOException {
+    return readBlock(segment, block, readAheadBytes, getBlockBuffer(block.sizeBytes()));
+  }
+
   /** Returns an array of at least {@code sizeBytes} that the next call may return again. */
   private byte[] getBlockBuffer(int sizeBytes) {
     if (sizeBytes > MAX_REUSED_BLOCK_BYTES) {
@@ -317,7 +212,7 @@ public final class SegmentReader implements Closeable {
       if (readAheadBytes > 0
           && Math.max(block.sizeBytes(), readAheadOffset - block.fileOffset())
               < MIN_UNCACHED_BYTES) {
-        pageCache.readRangeAndAhead(segment, block.fileOffset(), bytes);
+        pageCache.readRangeAndAhead(reader, segment, block.fileOffset(), bytes);
       } else {
         reader.readRange(name, block.fileOffset(), bytes, readAheadOffset);
       }
@@ -365,7 +260,7 @@ public final class SegmentReader implements Closeable {
         : Math.min(last.fileOffset() + last.sizeBytes(), first.fileOffset() + maxBytes);
   }
 
-  private Order compareSegment(Segment segment, PartitionId partitionId, long offset)
+  Order compareSegment(Segment segment, PartitionId partitionId, long offset)
       throws IOException {
     try {
       int index = findBlock(segment, partitionId, offset);
@@ -385,19 +280,24 @@ public final class SegmentReader implements Closeable {
    * Returns the index of the first block that is not known to precede {@code offset} of {@code
    * partitionId}.
    */
-  private int findBlock(Segment segment, PartitionId partitionId, long offset) throws IOException {
-    return findFirstNotBefore(
-        segment.blockCount(),
-        index -> {
-          SegmentBlock block = readEntryIfIntact(segment, index);
-          if (block == null) {
-            return Order.UNKNOWN;
-          }
-          int order = block.partitionId().compareTo(partitionId);
-          return order < 0 || (order == 0 && block.endOffset() <= offset)
-              ? Order.BEFORE
-              : Order.NOT_BEFORE;
-        });
+  int findBlock(Segment segment, PartitionId partitionId, long offset) throws IOException {
+    var search = new SparseSearch(segment.blockCount());
+    while (!search.isFinished()) {
+      search.recordOrder(
+          compareBlock(readEntryIfIntact(segment, search.getProbeIndex()), partitionId, offset));
+    }
+    return search.getResultIndex();
+  }
+
+  private static Order compareBlock(
+      @Nullable SegmentBlock block, PartitionId partitionId, long offset) {
+    if (block == null) {
+      return Order.UNKNOWN;
+    }
+    int order = block.partitionId().compareTo(partitionId);
+    return order < 0 || (order == 0 && block.endOffset() <= offset)
+        ? Order.BEFORE
+        : Order.NOT_BEFORE;
   }
 
   /** Returns the index entry at {@code index}, or throws if it is damaged. */
@@ -411,7 +311,7 @@ public final class SegmentReader implements Closeable {
   }
 
   private @Nullable SegmentBlock readEntryIfIntact(Segment segment, int index) throws IOException {
-    pageCache.readRange(segment, getEntryFileOffset(segment, index), entryBuffer.clear());
+    pageCache.readRange(reader, segment, getEntryFileOffset(segment, index), entryBuffer.clear());
     return decodeEntry(segment, entryBuffer.flip());
   }
 
@@ -429,25 +329,5 @@ public final class SegmentReader implements Closeable {
             && block.fileOffset() <= segment.indexFileOffset() - block.sizeBytes()
         ? block
         : null;
-  }
-
-  /** Returns the index after the last element that is known to be before the target. */
-  private static int findFirstNotBefore(int count, Comparison comparison) throws IOException {
-    int low = 0;
-    int high = count;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      int probe = middle;
-      Order order = comparison.compareElement(probe);
-      while (order == Order.UNKNOWN && probe + 1 < high) {
-        order = comparison.compareElement(++probe);
-      }
-      if (order == Order.BEFORE) {
-        low = probe + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 }

@@ -65,6 +65,8 @@ class DamageIsolationTest {
     harness.store.deleteLog(StoreHarness.getPartitionId(1));
     harness.waitForCheckpoint();
     harness.waitForCheckpoint();
+    // The first checkpoint after a restart has a random delay.
+    harness.simulator.waitUntil("the damage is reported", () -> !harness.damageReports.isEmpty());
     assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
 
     harness.disk.clearBadSectors(segmentPath);

@@ -1,0 +1,199 @@
+package io.quorumlog.storage.engine;
+
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs reads on several threads, which start when they are first needed. A read that has used up
+ * its turn goes to the back of the queue, so a long one delays no other. Confined to the event
+ * loop.
+ */
+final class ReaderPool {
+  /** A read in steps of bounded cost, which may run on different threads. */
+  interface Read<T> {
+    /** Returns the result, or null if another step is needed. */
+    @Nullable T runStep(FileReaders readers) throws IOException;
+  }
+
+  /** Work on the state of one thread. */
+  interface ThreadTask {
+    void run(FileReaders readers) throws IOException;
+  }
+
+  /** Small reads share a turn, because each costs less than the two wake-ups of its own turn. */
+  private static final int MAX_READS_PER_TURN = 64;
+
+  private static final int DEVICE_READS_PER_TURN = 32;
+  private static final int STEPS_PER_TURN = 1024;
+
+  private record ReaderThread(Worker worker, FileReaders readers) {}
+
+  /** Waits for the reads whose numbers are below {@code readNumber}. */
+  private record Barrier(long readNumber, ThreadTask task, Runnable onComplete) {}
+
+  private static final class PendingRead<T> {
+    final long number;
+    final Read<T> read;
+    final Consumer<T> onSuccess;
+    final Consumer<IOException> onFailure;
+
+    /** Set by the thread that finishes the read. */
+    @Nullable Runnable completion;
+
+    PendingRead(long number, Read<T> read, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
+      this.number = number;
+      this.read = read;
+      this.onSuccess = onSuccess;
+      this.onFailure = onFailure;
+    }
+
+    void runStep(FileReaders readers) {
+      try {
+        T result = read.runStep(readers);
+        if (result != null) {
+          completion = () -> onSuccess.accept(result);
+        }
+      } catch (IOException e) {
+        completion = () -> onFailure.accept(e);
+      }
+    }
+  }
+
+  private final EventLoop loop;
+  private final int maxThreadCount;
+  private final Supplier<FileReaders> readerFactory;
+  private final List<ReaderThread> threads = new ArrayList<>();
+  private final ArrayDeque<ReaderThread> idleThreads = new ArrayDeque<>();
+  private final ArrayDeque<PendingRead<?>> queuedReads = new ArrayDeque<>();
+
+  /** Queued and running reads, oldest first. */
+  private final SequencedSet<PendingRead<?>> unfinishedReads = new LinkedHashSet<>();
+
+  private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+  private long nextReadNumber;
+  private boolean isDispatchScheduled;
+
+  ReaderPool(EventLoop loop, int maxThreadCount, Supplier<FileReaders> readerFactory) {
+    this.loop = loop;
+    this.maxThreadCount = maxThreadCount;
+    this.readerFactory = readerFactory;
+  }
+
+  /** Runs {@code read}, then one of the callbacks on the loop. Reads finish in any order. */
+  <T> void submitRead(Read<T> read, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
+    var pending = new PendingRead<>(nextReadNumber++, read, onSuccess, onFailure);
+    unfinishedReads.add(pending);
+    queuedReads.add(pending);
+    if (!isDispatchScheduled) {
+      isDispatchScheduled = true;
+      loop.execute(
+          () -> {
+            isDispatchScheduled = false;
+            dispatchReads();
+          });
+    }
+  }
+
+  /**
+   * Runs {@code task} on every thread once the reads submitted so far have finished, and then
+   * {@code onComplete} in a later task.
+   */
+  void runAfterReads(ThreadTask task, Runnable onComplete) {
+    barriers.add(new Barrier(nextReadNumber, task, onComplete));
+    startPassedBarriers();
+  }
+
+  private void dispatchReads() {
+    int turnReadCount =
+        Math.min(MAX_READS_PER_TURN, Math.ceilDiv(queuedReads.size(), maxThreadCount));
+    while (!queuedReads.isEmpty() && (!idleThreads.isEmpty() || threads.size() < maxThreadCount)) {
+      ReaderThread thread = idleThreads.isEmpty() ? startThread() : idleThreads.removeLast();
+      List<PendingRead<?>> reads = new ArrayList<>(turnReadCount);
+      while (reads.size() < turnReadCount && !queuedReads.isEmpty()) {
+        reads.add(queuedReads.remove());
+      }
+      thread
+          .worker()
+          .computeResult(
+              () -> runTurn(thread.readers(), reads),
+              startedCount -> finishTurn(thread, reads, startedCount));
+    }
+  }
+
+  private ReaderThread startThread() {
+    threads.add(new ReaderThread(loop.createWorker("log-read"), readerFactory.get()));
+    return threads.getLast();
+  }
+
+  /** Runs on a reader's thread, and returns how many of {@code reads} have had a step. */
+  private static int runTurn(FileReaders readers, List<PendingRead<?>> reads) {
+    long deviceReadLimit = readers.getDeviceReadCount() + DEVICE_READS_PER_TURN;
+    int stepCount = 0;
+    for (int index = 0; index < reads.size(); index++) {
+      PendingRead<?> read = reads.get(index);
+      readers.getSegmentReader().clearBuffer();
+      while (read.completion == null) {
+        read.runStep(readers);
+        if (++stepCount == STEPS_PER_TURN || readers.getDeviceReadCount() >= deviceReadLimit) {
+          return index + 1;
+        }
+      }
+    }
+    return reads.size();
+  }
+
+  private void finishTurn(ReaderThread thread, List<PendingRead<?>> reads, int startedCount) {
+    idleThreads.addLast(thread);
+    reads.subList(startedCount, reads.size()).reversed().forEach(queuedReads::addFirst);
+    List<Runnable> completions = new ArrayList<>(startedCount);
+    for (PendingRead<?> read : reads.subList(0, startedCount)) {
+      if (read.completion == null) {
+        queuedReads.addLast(read);
+      } else {
+        unfinishedReads.remove(read);
+        completions.add(read.completion);
+      }
+    }
+    dispatchReads();
+    completions.forEach(Runnable::run);
+    startPassedBarriers();
+  }
+
+  private void startPassedBarriers() {
+    while (!barriers.isEmpty()
+        && (unfinishedReads.isEmpty()
+            || unfinishedReads.getFirst().number >= barriers.element().readNumber())) {
+      Barrier barrier = barriers.remove();
+      runOnThreads(barrier, 0);
+    }
+  }
+
+  private void runOnThreads(Barrier barrier, int threadIndex) {
+    if (threadIndex == threads.size()) {
+      loop.execute(barrier.onComplete());
+      return;
+    }
+    ReaderThread thread = threads.get(threadIndex);
+    thread
+        .worker()
+        .submit(
+            () -> {
+              barrier.task().run(thread.readers());
+              return true;
+            },
+            _ -> runOnThreads(barrier, threadIndex + 1),
+            error -> {
+              throw new UncheckedIOException(error);
+            });
+  }
+}
