@@ -52,7 +52,8 @@ class FetchDiskReadTest extends FetchFixture {
 
   @Test
   void queuesDiskReadsBeyondMemoryBudget() {
-    produceValue(broker, "a", 0);
+    String value = "a".repeat(300_000);
+    produceValue(broker, value, 0);
     StubReplica replica = broker.getReplica(0);
     replica.memoryStartOffset = 1;
     broker.simulator.addInvariantCheck(
@@ -69,7 +70,7 @@ class FetchDiskReadTest extends FetchFixture {
             .toList();
 
     assertThat(calls)
-        .allSatisfy(call -> assertThat(listValues(call.waitForResponse())).containsExactly("0:a"));
+        .allSatisfy(call -> assertThat(listValues(call.waitForResponse())).containsExactly("0:" + value));
   }
 
   @Test

@@ -275,6 +275,10 @@ final class ClientConnection implements ConnectionHandler {
     return memoryAccount.getResponseAllowanceBytes();
   }
 
+  ByteBuf allocateBuffer() {
+    return server.getLoop().getAllocator().buffer();
+  }
+
   long getOpenNanos() {
     return openNanos;
   }
@@ -314,7 +318,10 @@ final class ClientConnection implements ConnectionHandler {
 
   /** Keeps {@code response} until it is the turn of {@code request}. */
   void bufferResponse(ClientRequest request, BufferedResponse response) {
-    if (bufferedBytes > limits.maxBufferedBytes()) {
+    if (!open) {
+      response.discard();
+    } else if (bufferedBytes > limits.maxBufferedBytes()) {
+      response.discard();
       abortConnection(
           "protocol.response_overflow",
           "%d bytes of responses are buffered, above connection.max.buffered.response.bytes=%d"
@@ -416,6 +423,7 @@ final class ClientConnection implements ConnectionHandler {
       open = false;
       inFlightRequests.forEach(ClientRequest::handleDisconnect);
       inFlightRequests.forEach(server.getAdmission()::releaseRequest);
+      inFlightRequests.forEach(ClientRequest::discardResponse);
       inFlightRequests.clear();
       order.discardFrames();
       if (drainTimer != null) {

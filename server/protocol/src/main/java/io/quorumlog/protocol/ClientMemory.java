@@ -34,6 +34,9 @@ final class ClientMemory {
 
   private static final int RESPONSE_ALLOWANCE_DIVISOR = 8;
 
+  /** Larger responses share only the first quarter of the limit. */
+  private static final int LARGE_RESPONSE_BYTES = 2 << 20;
+
   static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** One connection's share. */
@@ -109,10 +112,13 @@ final class ClientMemory {
 
     /** Returns the size for a response that may be shortened: a share of the free memory. */
     int getResponseAllowanceBytes() {
+      long shareBytes = (getLimitBytes() / 2 - totalBytes) / RESPONSE_ALLOWANCE_DIVISOR;
+      // A few clients that do not read their large responses must not shorten all others.
+      long largeShareBytes = 2 * (getLimitBytes() / 4 - totalBytes) / RESPONSE_ALLOWANCE_DIVISOR;
       return (int)
           Math.max(
               MAX_UNRESERVED_BYTES,
-              (getLimitBytes() / 2 - totalBytes) / RESPONSE_ALLOWANCE_DIVISOR);
+              Math.min(shareBytes, Math.max(LARGE_RESPONSE_BYTES, largeShareBytes)));
     }
 
     void close() {

@@ -1,5 +1,7 @@
 package io.quorumlog.protocol;
 
+import io.quorumlog.runtime.CompositeOutput;
+import io.quorumlog.runtime.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -18,12 +20,20 @@ import org.jspecify.annotations.Nullable;
 /** One request's position in its connection's response order. */
 final class ClientRequest implements RequestContext {
   /**
-   * A response that {@code sender} passes to a writable transport. The connection is charged {@code
-   * heapBytes}.
+   * A response that {@code sender} passes to a writable transport, which then owns {@code buffers}.
+   * The connection is charged {@code heapBytes}.
    */
-  record BufferedResponse(Consumer<Connection> sender, long heapBytes) {
+  record BufferedResponse(Consumer<Connection> sender, List<ByteBuf> buffers, long heapBytes) {
+    BufferedResponse(Consumer<Connection> sender, long heapBytes) {
+      this(sender, List.of(), heapBytes);
+    }
+
     BufferedResponse(List<byte[]> parts, long heapBytes) {
       this(transport -> transport.sendSharedFrame(parts), heapBytes);
+    }
+
+    void discard() {
+      buffers.forEach(ByteBuf::release);
     }
   }
 
@@ -168,6 +178,28 @@ final class ClientRequest implements RequestContext {
             encoder.accept(output);
             statistics.responseBytes().addAndGet(output.writerIndex() - startIndex);
           });
+    }
+  }
+
+  @Override
+  public void sendCompositeResponse(Consumer<CompositeOutput> encoder) {
+    if (markCompleted()) {
+      var output = CompositeOutput.createSharing(connection.allocateBuffer());
+      header.writeResponseHeader(output.getBuffer());
+      connection.runContained(() -> encoder.accept(output));
+      List<ByteBuf> parts = output.takeParts();
+      parts.forEach(part -> statistics.responseBytes().addAndGet(part.readableBytes()));
+      connection.bufferResponse(
+          this,
+          new BufferedResponse(
+              transport -> transport.sendSharedBuffers(parts), parts, output.getRetainedBytes()));
+    }
+  }
+
+  void discardResponse() {
+    if (bufferedResponse != null) {
+      bufferedResponse.discard();
+      bufferedResponse = null;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.protocol;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import java.util.Iterator;
 import java.util.List;
@@ -167,6 +168,11 @@ public interface RequestContext {
    */
   default void sendStreamedResponse(int sizeBytes, Iterator<byte[]> parts, long ownBytes) {
     sendEncodedResponse(output -> parts.forEachRemaining(output::writeBytes));
+  }
+
+  /** Like {@link #sendEncodedResponse}, for a body with large ranges that need no copy. */
+  default void sendCompositeResponse(Consumer<CompositeOutput> encoder) {
+    sendEncodedResponse(output -> encoder.accept(CompositeOutput.createCopying(output)));
   }
 
   /** Returns the size that the broker's free memory allows for a response that may be shortened. */

@@ -55,6 +55,12 @@ public interface Connection {
     sendFrame(output -> parts.forEachRemaining(output.writeBytes(header)::writeBytes));
   }
 
+  /** Like {@link #sendSharedFrame}, but releases {@code parts}, and copies no large direct one. */
+  default void sendSharedBuffers(List<ByteBuf> parts) {
+    sendFrame(output -> parts.forEach(output::writeBytes));
+    parts.forEach(ByteBuf::release);
+  }
+
   /** Sends {@code message} as one frame. */
   default <T> void sendMessage(WireCodec<T> codec, T message) {
     sendFrame(output -> codec.encodeMessage(message, getFeatureLevel(), output));

@@ -16,6 +16,7 @@ public final class DiskReadBudget {
 
   private final EventLoop loop;
   private long reservedBytes;
+  private long waitingBytes;
 
   public DiskReadBudget(EventLoop loop, int maxBytes) {
     this.loop = loop;
@@ -27,8 +28,14 @@ public final class DiskReadBudget {
    * granted when it is the only one.
    */
   public void reserveBytes(int sizeBytes, Runnable onReserved) {
+    waitingBytes += sizeBytes;
     waiters.addLast(new Waiter(sizeBytes, onReserved));
     grantReservations();
+  }
+
+  /** Returns a size for a reservation that leaves most of the unclaimed memory to later ones. */
+  public int computeShareBytes() {
+    return (int) Math.max(0, (maxBytes - reservedBytes - waitingBytes) / 4);
   }
 
   /** Replaces a granted reservation of {@code previousBytes}, even if that exceeds the limit. */
@@ -45,6 +52,7 @@ public final class DiskReadBudget {
     while (!waiters.isEmpty()
         && (reservedBytes == 0 || reservedBytes + waiters.getFirst().sizeBytes() <= maxBytes)) {
       Waiter waiter = waiters.removeFirst();
+      waitingBytes -= waiter.sizeBytes();
       reservedBytes += waiter.sizeBytes();
       loop.execute(waiter.onReserved());
     }

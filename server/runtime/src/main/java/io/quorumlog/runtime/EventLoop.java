@@ -1,5 +1,7 @@
 package io.quorumlog.runtime;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -59,6 +61,14 @@ public interface EventLoop extends Executor {
   }
 
   Network getNetwork();
+
+  /**
+   * Returns the thread-safe source of buffers that connections can send without a copy. Each one
+   * must be released.
+   */
+  default ByteBufAllocator getAllocator() {
+    return new UnpooledByteBufAllocator(/* preferDirect= */ false, /* disableLeakDetector= */ true);
+  }
 
   /**
    * Lets up to {@code maxThreadCount} other threads read and write this loop's sockets while it is

@@ -25,7 +25,7 @@ public record MemoryBudget(long heapBytes, long directBytes) {
   private static final long REPLICA_HEAP_BYTES = 3000;
 
   /**
-   * The heap percentages divide what the base leaves. A quarter of the direct memory remains for
+   * The heap percentages divide what the base leaves. The rest of the direct memory remains for
    * node-to-node connections.
    */
   public enum Pool {
@@ -44,6 +44,8 @@ public record MemoryBudget(long heapBytes, long directBytes) {
     RECORD_CACHE(0, 25),
     /** The buffers of disk reads, checkpoints and the cleaner. */
     STORAGE_BUFFERS(0, 15),
+    /** The records of Fetch responses that are being read. */
+    FETCH_READS(0, 4),
     /** Network buffers that are kept for reuse. */
     FREE_BUFFERS(0, 10);
 

@@ -1,5 +1,6 @@
 package io.quorumlog.storage;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 
 /** Consecutive whole batches of one partition, possibly none. */
@@ -15,9 +16,14 @@ public interface LogSlice {
   /** Appends a copy of the batches to {@code output}. */
   void writeTo(ByteBuf output);
 
+  /** Appends the batches to {@code output}, by reference if they are in an immutable buffer. */
+  default void shareWith(CompositeOutput output) {
+    writeTo(output.getBuffer());
+  }
+
   /**
    * Lets later reads reuse this slice's memory, after which {@link #writeTo} must not be called. It
-   * is optional: the garbage collector reclaims any other slice.
+   * is optional, except for a slice of {@link ReadableLog#readShared}.
    */
   default void release() {}
 }

@@ -116,6 +116,15 @@ public interface ReadableLog {
       long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback);
 
   /**
+   * Reads committed batches for a consumer, from memory or like {@link #readFromDisk}. The slice
+   * can be sent without a copy, and must be released once.
+   */
+  default void readShared(
+      long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
+    readFromDisk(fromOffset, toOffset, maxBytes, callback);
+  }
+
+  /**
    * Finds the first committed record with a timestamp of at least {@code timestampMillis}. The
    * callback may run at once.
    */

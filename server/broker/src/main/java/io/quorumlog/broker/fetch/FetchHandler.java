@@ -1,5 +1,7 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.runtime.CompositeOutput;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -44,7 +46,7 @@ public final class FetchHandler {
             new SliceScheduler(loop),
             new LeaderLookup(services),
             new Deadlines(loop),
-            new DiskReadBudget(loop, services.settings().get(RequestSettings.MAX_DISK_READ_BYTES)),
+            new DiskReadBudget(loop, services.runtime().getMemoryBudget().limitBytes(MemoryBudget.Pool.FETCH_READS, services.settings().get(RequestSettings.MAX_DISK_READ_BYTES))),
             new FetchScheduler(
                 loop,
                 services.replicas(),
@@ -127,6 +129,6 @@ public final class FetchHandler {
     context.sendEncodedResponse(
         output ->
             FetchResponseEncoder.encodeResponse(
-                output, context, 0, error, FetchSession.NO_SESSION_ID, List.of()));
+                CompositeOutput.createCopying(output), context, 0, error, FetchSession.NO_SESSION_ID, List.of()));
   }
 }

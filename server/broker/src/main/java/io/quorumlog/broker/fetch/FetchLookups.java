@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.DiskReadBudget;
@@ -9,15 +10,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The asynchronous lookups of one Fetch request: records from disk, whether the image is current,
+ * The asynchronous lookups of one Fetch request: backlog reads, whether the image is current,
  * and whether leaders still lead. Each kind runs at most once, so a request ends in bounded time.
  */
 final class FetchLookups {
+  private final EventLoop loop;
   private final LeaderLookup leaders;
   private final DiskReadBudget diskReadBudget;
   private final Runnable onCompleted;
   private final Map<PartitionKey, Boolean> leadershipConfirmations = new HashMap<>();
-  private @Nullable DiskReads diskReads;
+  private @Nullable BacklogReads backlogReads;
   private boolean metadataRequested;
   private boolean metadataCurrent;
   private int runningTaskCount;
@@ -27,7 +29,8 @@ final class FetchLookups {
    * {@code onCompleted} runs whenever the last running task ends, which may be inside the call that
    * starts it.
    */
-  FetchLookups(LeaderLookup leaders, DiskReadBudget diskReadBudget, Runnable onCompleted) {
+  FetchLookups(EventLoop loop, LeaderLookup leaders, DiskReadBudget diskReadBudget, Runnable onCompleted) {
+    this.loop = loop;
     this.leaders = leaders;
     this.diskReadBudget = diskReadBudget;
     this.onCompleted = onCompleted;
@@ -70,23 +73,23 @@ final class FetchLookups {
     return leadershipConfirmations.getOrDefault(key, false);
   }
 
-  boolean hasStartedDiskReads() {
-    return diskReads != null;
+  boolean hasStartedBacklogReads() {
+    return backlogReads != null;
   }
 
-  void startDiskReads(List<DiskReads.Target> targets, int maxBytes) {
+  void startBacklogReads(List<BacklogReads.Target> targets, int maxBytes) {
     runningTaskCount++;
-    diskReads = new DiskReads(diskReadBudget, targets, maxBytes, this::finishTask);
-    diskReads.start();
+    backlogReads = new BacklogReads(loop, diskReadBudget, targets, maxBytes, this::finishTask);
+    backlogReads.start();
   }
 
-  DiskReads.@Nullable Result getDiskRead(SessionPartition partition) {
-    return diskReads == null ? null : diskReads.getResult(partition);
+  BacklogReads.@Nullable Target findBacklogRead(SessionPartition partition, Replica replica) {
+    return backlogReads == null ? null : backlogReads.findResult(partition, replica);
   }
 
   void close() {
-    if (diskReads != null) {
-      diskReads.close();
+    if (backlogReads != null) {
+      backlogReads.close();
     }
   }
 

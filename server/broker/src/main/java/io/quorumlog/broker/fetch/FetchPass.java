@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.metadata.PartitionState;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * throws on LEADER_NOT_AVAILABLE and REQUEST_TIMED_OUT.
  */
 final class FetchPass {
+  /** Bounds the time for which one response occupies the event loop. */
+  private static final int MAX_INLINE_BYTES = 2_000_000;
+
   final List<PartitionResult> results = new ArrayList<>(4);
 
   private final PendingFetch fetch;
@@ -46,8 +50,11 @@ final class FetchPass {
   private @Nullable List<SessionPartition> postponedPartitions;
 
   private int unexaminedCount;
-  private @Nullable List<DiskReads.Target> diskTargets;
+  private @Nullable List<BacklogReads.Target> backlogTargets;
   private int recordBytes;
+
+  /** The part of {@link #recordBytes} that is copied while the response is encoded. */
+  private int inlineBytes;
 
   /** Whether a size limit has left out all records of a partition. */
   private boolean hasOmittedPartitions;
@@ -129,7 +136,7 @@ final class FetchPass {
    */
   boolean isLimitedByBroker(int requestedMaxBytes) {
     return (hasOmittedPartitions && maxBytes < requestedMaxBytes)
-        || (diskTargets != null && diskTargets.size() > 1);
+        || (backlogTargets != null && backlogTargets.size() > 1);
   }
 
   /** Returns the results with those of each topic adjacent, in request order without a session. */
@@ -154,11 +161,16 @@ final class FetchPass {
     return sorted;
   }
 
-  /** Starts reading the partitions whose records were not in memory. */
-  void startDiskReads() {
-    if (diskTargets != null && !fetch.getLookups().hasStartedDiskReads()) {
-      fetch.getLookups().startDiskReads(diskTargets, maxBytes);
+  /** Starts reading the partitions whose records this pass could not take from memory. */
+  void startBacklogReads() {
+    if (backlogTargets != null && !fetch.hasStartedBacklogReads()) {
+      fetch.getLookups().startBacklogReads(backlogTargets, maxBytes);
     }
+  }
+
+  /** Returns whether the response has records that are worth sending without a copy. */
+  boolean hasLargeBacklog() {
+    return recordBytes - inlineBytes > 4 * CompositeOutput.MIN_SHARED_BYTES;
   }
 
   int getRecordBytes() {
@@ -339,31 +351,26 @@ final class FetchPass {
       return true;
     }
     long endOffset = partition.getVisibleEndOffset(log);
+    BacklogReads.Target backlogRead =
+        fetch.hasStartedBacklogReads() ? fetch.getLookups().findBacklogRead(partition, replica) : null;
     LogSlice records =
-        log.readFromMemory(partition.fetchOffset, endOffset, Math.max(1, limitBytes));
-    while (records != null && isSkippable(records, endOffset)) {
-      records = log.readFromMemory(records.getEndOffset(), endOffset, Math.max(1, limitBytes));
+        backlogRead == null ? readInline(partition, log, limitBytes) : backlogRead.getRecords(limitBytes);
+    urgent |= records == null || backlogRead != null;
+    if (records == null && backlogRead == null) {
+      if (backlogTargets == null) {
+        backlogTargets = new ArrayList<>();
+      }
+      backlogTargets.add(new BacklogReads.Target(partition, replica));
+      return true;
+    }
+    if (records == null && isFollower(replica)) {
+      addMissingLeaderResult(partition);
+      return false;
     }
     if (records == null) {
-      urgent = true;
-      DiskReads.Result diskRead = fetch.getLookups().getDiskRead(partition);
-      if (diskRead == null || !diskRead.isValidFor(replica)) {
-        if (diskTargets == null) {
-          diskTargets = new ArrayList<>();
-        }
-        diskTargets.add(new DiskReads.Target(partition, replica));
-        return true;
-      }
-      records = diskRead.records();
-      if (records == null && isFollower(replica)) {
-        addMissingLeaderResult(partition);
-        return false;
-      }
-      if (records == null) {
-        // The log is damaged, so the leadership is about to move.
-        addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
-        return false;
-      }
+      // The log is damaged, so the leadership is about to move.
+      addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return false;
     }
     if (records.getSizeBytes() == 0) {
       partition.subscribe();
@@ -377,8 +384,27 @@ final class FetchPass {
     }
     urgent |= records.getEndOffset() < endOffset;
     recordBytes += records.getSizeBytes();
+    inlineBytes += backlogRead == null ? records.getSizeBytes() : 0;
     results.add(PartitionResult.ofRecords(partition, log, records));
     return false;
+  }
+
+  /** Returns null if the records are not in memory, or are too many to copy in this task. */
+  private @Nullable LogSlice readInline(SessionPartition partition, ReadableLog log, int limitBytes) {
+    int maxInlineBytes = Math.max(1, Math.min(limitBytes, MAX_INLINE_BYTES - inlineBytes));
+    long endOffset = partition.getVisibleEndOffset(log);
+    LogSlice records = log.readFromMemory(partition.fetchOffset, endOffset, maxInlineBytes);
+    while (records != null && isSkippable(records, endOffset)) {
+      records = log.readFromMemory(records.getEndOffset(), endOffset, maxInlineBytes);
+    }
+    if (records == null || maxInlineBytes >= limitBytes) {
+      return records;
+    }
+    boolean isCutShort =
+        records.getEndOffset() < endOffset && !fetch.hasStartedBacklogReads();
+    return isCutShort || (inlineBytes > 0 && records.getSizeBytes() > maxInlineBytes)
+        ? null
+        : records;
   }
 
   private void addError(SessionPartition partition, Errors error, @Nullable LeaderHint hint) {

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.ResponseWriter;
 import io.quorumlog.protocol.RequestContext;
@@ -9,7 +10,7 @@ import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Encodes a Fetch response by hand, so that records are copied once, from the log into the
+ * Encodes a Fetch response by hand, so that records are copied at most once, from the log into the
  * connection's buffer.
  */
 final class FetchResponseEncoder {
@@ -29,18 +30,21 @@ final class FetchResponseEncoder {
   private FetchResponseEncoder() {}
 
   static void encodeResponse(
-      ByteBuf output,
+      CompositeOutput frame,
       RequestContext context,
       int throttleMillis,
       Errors error,
       int sessionId,
       List<PartitionResult> results) {
+    ByteBuf output = frame.getBuffer();
     short version = context.getApiVersion();
     int topicCount = 0;
     int estimatedBytes = 0;
     for (int index = 0; index < results.size(); index++) {
       topicCount += startsTopic(results, index) ? 1 : 0;
-      estimatedBytes += PARTITION_OVERHEAD_BYTES + results.get(index).getRecordBytes();
+      PartitionResult result = results.get(index);
+      estimatedBytes +=
+          PARTITION_OVERHEAD_BYTES + (result.records() instanceof JoinedSlice ? 0 : result.getRecordBytes());
     }
     output.ensureWritable(estimatedBytes);
     ResponseWriter writer = new ResponseWriter(output, version >= FIRST_FLEXIBLE_VERSION);
@@ -65,7 +69,7 @@ final class FetchResponseEncoder {
       }
       writer.writeLength(topicEndIndex - index);
       for (; index < topicEndIndex; index++) {
-        encodePartition(output, writer, version, results.get(index));
+        encodePartition(frame, writer, version, results.get(index));
       }
       writer.writeNoTaggedFields();
     }
@@ -79,7 +83,8 @@ final class FetchResponseEncoder {
   }
 
   private static void encodePartition(
-      ByteBuf output, ResponseWriter writer, short version, PartitionResult result) {
+      CompositeOutput frame, ResponseWriter writer, short version, PartitionResult result) {
+    ByteBuf output = frame.getBuffer();
     output.writeInt(result.partition().key.partitionIndex()).writeShort(result.error().code());
     output.writeLong(result.highWatermark()).writeLong(result.stableOffset());
     if (version >= FIRST_LOG_START_OFFSET_VERSION) {
@@ -95,7 +100,7 @@ final class FetchResponseEncoder {
     }
     writer.writeLength(result.getRecordBytes());
     if (result.records() != null) {
-      result.records().writeTo(output);
+      result.records().shareWith(frame);
     }
     EpochEnd divergingEpoch = result.divergingEpoch();
     if (divergingEpoch != null) {

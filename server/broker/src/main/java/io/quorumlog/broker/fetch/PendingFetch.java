@@ -1,5 +1,7 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.runtime.CompositeOutput;
+import java.util.function.Consumer;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -119,9 +121,13 @@ final class PendingFetch extends Deadlines.Entry {
    */
   FetchLookups getLookups() {
     if (lookups == null) {
-      lookups = new FetchLookups(shared.leaders(), shared.diskReadBudget(), this::wakeUp);
+      lookups = new FetchLookups(shared.loop(), shared.leaders(), shared.diskReadBudget(), this::wakeUp);
     }
     return lookups;
+  }
+
+  boolean hasStartedBacklogReads() {
+    return lookups != null && lookups.hasStartedBacklogReads();
   }
 
   @Override
@@ -207,8 +213,8 @@ final class PendingFetch extends Deadlines.Entry {
       examineSession(onlyIfUrgent);
       return;
     }
-    pass.startDiskReads();
-    if (lookups != null && lookups.hasStartedDiskReads()) {
+    pass.startBacklogReads();
+    if (hasStartedBacklogReads()) {
       // A client that pipelines requests and reads no response must not fill the disk queue.
       context.suspendReading();
     }
@@ -255,7 +261,7 @@ final class PendingFetch extends Deadlines.Entry {
     int throttleMillis =
         context.getSession().chargeFetchedBytes(context.getClientId(), pass.getRecordBytes());
     context.throttleConnection(throttleMillis);
-    context.sendEncodedResponse(
+    Consumer<CompositeOutput> encoder =
         output ->
             FetchResponseEncoder.encodeResponse(
                 output,
@@ -263,7 +269,12 @@ final class PendingFetch extends Deadlines.Entry {
                 throttleMillis,
                 Errors.NONE,
                 session.id,
-                pass.listResultsByTopic()));
+                pass.listResultsByTopic());
+    if (pass.hasLargeBacklog()) {
+      context.sendCompositeResponse(encoder);
+    } else {
+      context.sendEncodedResponse(output -> encoder.accept(CompositeOutput.createCopying(output)));
+    }
     if (lookups != null) {
       lookups.close();
     }

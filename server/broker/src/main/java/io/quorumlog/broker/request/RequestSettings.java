@@ -49,17 +49,17 @@ public final class RequestSettings {
   public static final Setting<Integer> MAX_FETCH_BYTES =
       Setting.ofInt(
           "fetch.max.bytes",
-          2_000_000,
+          55 << 20,
           1024,
           1 << 30,
-          "The most record bytes in one Fetch response, which other clients wait for while it is copied. The first batch is returned even if it is larger.");
+          "The most record bytes in one Fetch response, which also takes at most a sixteenth of connections.max.memory.bytes. The first batch is returned even if it is larger.");
   public static final Setting<Integer> MAX_DISK_READ_BYTES =
       Setting.ofInt(
           "fetch.max.disk.read.bytes",
-          2 << 20,
+          128 << 20,
           1024,
           Integer.MAX_VALUE,
-          "The memory for records that Fetch requests are reading from disk. Further requests wait in arrival order. One thread reads, so a larger value gains little and delays writes behind more responses.");
+          "The memory for backlog that Fetch requests are reading, lowered to fit the JVM. A request takes a quarter of what is free, or waits for 1 MiB in arrival order.");
   public static final Setting<Integer> MAX_SESSIONS =
       Setting.ofInt(
           "max.incremental.fetch.session.cache.slots",

@@ -1,34 +1,76 @@
 package io.quorumlog.runtime.system;
 
-import io.netty.buffer.ByteBuf;
 import java.util.Iterator;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.quorumlog.runtime.CompositeOutput;
+import java.util.ArrayDeque;
+import java.util.List;
 
-/** One connection's position in a frame whose parts other connections send too. */
+/** One connection's position in a frame whose parts other connections may send too. */
 final class SharedFrame {
-  private final Iterator<byte[]> laterParts;
-  private byte[] part;
-  private int partPosition;
+  /** The memory that a peer holds while it does not read a frame whose parts must be copied. */
+  static final int COPIED_CHUNK_BYTES = 32 * 1024;
 
-  /** {@code start} has the connection's earlier output and the frame's length. */
-  SharedFrame(byte[] start, Iterator<byte[]> laterParts) {
-    this.part = start;
+  /** Bounds the time of one write, and the output of TLS. */
+  private static final int MAX_CHUNK_BYTES = 256 * 1024;
+
+  private final ArrayDeque<ByteBuf> parts;
+
+  /** They follow {@link #parts}, and are produced only when they are needed. */
+  private final Iterator<byte[]> laterParts;
+
+  /**
+   * Takes ownership of all buffers. {@code start} has the connection's earlier output and the
+   * frame's length.
+   */
+  SharedFrame(ByteBuf start, List<ByteBuf> sharedParts, Iterator<byte[]> laterParts) {
     this.laterParts = laterParts;
+    parts = new ArrayDeque<>(sharedParts);
+    parts.addFirst(start);
   }
 
   boolean isFinished() {
-    return partPosition == part.length && !laterParts.hasNext();
+    return parts.isEmpty() && !laterParts.hasNext();
   }
 
-  /** Fills the capacity of {@code chunk} with the next bytes, as far as there are any. */
-  void copyNextBytes(ByteBuf chunk) {
-    while (!isFinished() && chunk.isWritable()) {
-      if (partPosition == part.length) {
-        part = laterParts.next();
-        partPosition = 0;
-      }
-      int sizeBytes = Math.min(part.length - partPosition, chunk.writableBytes());
-      chunk.writeBytes(part, partPosition, sizeBytes);
-      partPosition += sizeBytes;
+  /** Returns the next bytes in a direct buffer, which the caller must release. */
+  ByteBuf takeChunk(ByteBufAllocator allocator) {
+    if (isSentWithoutCopy(getNextPart())) {
+      ByteBuf part = parts.element();
+      ByteBuf chunk = part.readRetainedSlice(Math.min(part.readableBytes(), MAX_CHUNK_BYTES));
+      releaseFinishedPart();
+      return chunk;
     }
+    ByteBuf chunk = allocator.directBuffer(COPIED_CHUNK_BYTES);
+    while (!isFinished() && chunk.isWritable() && !isSentWithoutCopy(getNextPart())) {
+      ByteBuf part = parts.element();
+      chunk.writeBytes(part, Math.min(part.readableBytes(), chunk.writableBytes()));
+      releaseFinishedPart();
+    }
+    return chunk;
+  }
+
+  void release() {
+    parts.forEach(ByteBuf::release);
+    parts.clear();
+  }
+
+  private ByteBuf getNextPart() {
+    if (parts.isEmpty()) {
+      parts.add(Unpooled.wrappedBuffer(laterParts.next()));
+    }
+    return parts.element();
+  }
+
+  private void releaseFinishedPart() {
+    if (!parts.element().isReadable()) {
+      parts.remove().release();
+    }
+  }
+
+  private static boolean isSentWithoutCopy(ByteBuf part) {
+    return part.isDirect() && part.readableBytes() >= CompositeOutput.MIN_SHARED_BYTES;
   }
 }

@@ -1,5 +1,7 @@
 package io.quorumlog.runtime.system;
 
+import java.util.Collections;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -33,9 +35,6 @@ final class SystemConnection implements Connection {
 
   /** A larger output buffer is queued on the channel instead of being grown further. */
   private static final int MAX_OUTPUT_BYTES = 128 * 1024;
-
-  /** The memory that a peer holds while it does not read a shared frame. */
-  private static final int SHARED_CHUNK_BYTES = 32 * 1024;
 
   private static final WriteBufferWaterMark WATERMARK =
       new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
@@ -219,12 +218,12 @@ final class SystemConnection implements Connection {
     for (byte[] part : parts) {
       frameBytes += part.length;
     }
-    if (frameBytes <= SHARED_CHUNK_BYTES || !isWritable()) {
+    if (frameBytes <= SharedFrame.COPIED_CHUNK_BYTES || !isWritable()) {
       Connection.super.sendSharedFrame(parts);
     } else {
       startSharedFrame(
           frameBytes,
-          new byte[0],
+          List.of(),
           (isClient ? parts : FrameChecksum.copyWithChecksum(parts)).iterator());
     }
   }
@@ -235,10 +234,20 @@ final class SystemConnection implements Connection {
       throw new IllegalStateException(
           "a streamed frame with isClient=%b and isWritable=%b".formatted(isClient, isWritable()));
     }
-    startSharedFrame(frameBytes, header, parts);
+    startSharedFrame(frameBytes, List.of(Unpooled.wrappedBuffer(header)), parts);
   }
 
-  private void startSharedFrame(int frameBytes, byte[] header, Iterator<byte[]> parts) {
+  @Override
+  public void sendSharedBuffers(List<ByteBuf> parts) {
+    if (isClient && isWritable()) {
+      startSharedFrame(
+          parts.stream().mapToInt(ByteBuf::readableBytes).sum(), parts, Collections.emptyIterator());
+    } else {
+      Connection.super.sendSharedBuffers(parts);
+    }
+  }
+
+  private void startSharedFrame(int frameBytes, List<ByteBuf> parts, Iterator<byte[]> laterParts) {
     ByteBuf start = output != null ? output : loop.getAllocator().directBuffer(Integer.BYTES);
     output = null;
     if (isClient) {
@@ -246,8 +255,7 @@ final class SystemConnection implements Connection {
     } else {
       FrameChecksum.writeHeader(start, frameBytes);
     }
-    sharedFrame = new SharedFrame(ByteBufUtil.getBytes(start.writeBytes(header)), parts);
-    start.release();
+    sharedFrame = new SharedFrame(start, parts, laterParts);
     writable = false;
     loop.scheduleSharedChunk(this::writeSharedChunk, false);
   }
@@ -465,8 +473,7 @@ final class SystemConnection implements Connection {
       sharedFrame = null;
       scheduleFlush();
     } else {
-      ByteBuf chunk = loop.getAllocator().directBuffer(SHARED_CHUNK_BYTES);
-      sharedFrame.copyNextBytes(chunk);
+      ByteBuf chunk = sharedFrame.takeChunk(loop.getAllocator());
       channel.writeAndFlush(chunk, () -> loop.scheduleSharedChunk(this::writeSharedChunk, true));
       getHandler().handleBufferChange();
     }
@@ -498,6 +505,9 @@ final class SystemConnection implements Connection {
   }
 
   private void releaseOutput() {
+    if (sharedFrame != null) {
+      sharedFrame.release();
+    }
     if (output != null) {
       output.release();
       output = null;

@@ -201,7 +201,8 @@ final class SystemEventLoop implements EventLoop {
     return nettyLoop;
   }
 
-  ByteBufAllocator getAllocator() {
+  @Override
+  public ByteBufAllocator getAllocator() {
     return allocator;
   }
 

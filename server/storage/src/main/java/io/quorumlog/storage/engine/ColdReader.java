@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.segment.BufferSlice;
 import java.util.Iterator;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.segment.BatchScan;
@@ -57,6 +58,7 @@ final class ColdReader {
   private static final int MAX_SEARCH_COPY_BYTES = 1 << 20;
 
   private final WriteAheadLog wal;
+  private final EventLoop loop;
   private final ReaderPool pool;
   private final PageCache pageCache;
   private final PagePool pagePool = new PagePool();
@@ -65,6 +67,7 @@ final class ColdReader {
   private long searchCopyBytes;
 
   ColdReader(EventLoop loop, Settings settings, Disk disk, WriteAheadLog wal, MemoryBudget budget) {
+    this.loop = loop;
     this.wal = wal;
     PageCache sharedPages =
         new PageCache(
@@ -98,6 +101,32 @@ final class ColdReader {
         };
     pool.submitRead(
         planRead(partitionId, log, segments, slice, toOffset, maxBytes), onFilled, onFailure);
+  }
+
+  /** Like {@link #readBatches}, into a buffer that the callback must release. */
+  void readToBuffer(
+      PartitionId partitionId,
+      LogState log,
+      List<Segment> segments,
+      long fromOffset,
+      long toOffset,
+      int maxBytes,
+      Consumer<BufferSlice> onRead,
+      Consumer<IOException> onFailure) {
+    var slice = new BufferSlice(fromOffset, loop.getAllocator(), maxBytes);
+    pool.submitRead(
+        planRead(partitionId, log, segments, slice, toOffset, maxBytes),
+        onRead,
+        error -> {
+          slice.release();
+          onFailure.accept(error);
+        });
+  }
+
+  /** Copies {@code batches} now, and reports the copy after the loop has done its other work. */
+  void copyToBuffer(LogSlice batches, Consumer<LogSlice> onCopied) {
+    LogSlice copy = BufferSlice.copyOf(batches, loop.getAllocator());
+    loop.executeAfterFlush(() -> onCopied.accept(copy));
   }
 
   /** Returns the read that fills the empty {@code slice}. */

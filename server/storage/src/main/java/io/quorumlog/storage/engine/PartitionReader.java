@@ -131,6 +131,39 @@ final class PartitionReader {
             });
   }
 
+  void readShared(
+      long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
+    int plannedResetCount = resetCount;
+    Consumer<LogSlice> onRead =
+        slice -> {
+          if (resetCount == plannedResetCount && fromOffset >= state.startOffset) {
+            callback.accept(slice);
+          } else {
+            slice.release();
+            callback.accept(null);
+          }
+        };
+    LogSlice recentBatches = readFromMemory(fromOffset, toOffset, maxBytes);
+    if (recentBatches != null) {
+      store.getColdReader().copyToBuffer(recentBatches, onRead);
+      return;
+    }
+    store
+        .getColdReader()
+        .readToBuffer(
+            partitionId,
+            state,
+            store.getCheckpointSegments().getSegments(checkpointNumber),
+            fromOffset,
+            toOffset,
+            maxBytes,
+            onRead::accept,
+            error -> {
+              handleReadFailure(plannedResetCount, error);
+              callback.accept(null);
+            });
+  }
+
   void findReadableOffset(long fromOffset, LongConsumer callback) {
     int plannedChangeCount = resetCount + truncationCount;
     store

@@ -253,6 +253,13 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
+  public void readShared(
+      long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
+    checkRange("fromOffset", fromOffset, state.startOffset, state.endOffset);
+    reader.readShared(fromOffset, toOffset, maxBytes, callback);
+  }
+
+  @Override
   public void findReadableOffset(long fromOffset, LongConsumer callback) {
     reader.findReadableOffset(fromOffset, callback);
   }

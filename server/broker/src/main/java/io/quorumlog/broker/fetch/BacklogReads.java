@@ -1,0 +1,214 @@
+package io.quorumlog.broker.fetch;
+
+import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.DiskReadBudget;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.ReadableLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads of one Fetch request whose records are on disk, or are too many to copy in one task.
+ * They start in queue order, as many at once as fit into one reservation of the {@link
+ * DiskReadBudget}, and a partition gets further reads until it reaches its limit.
+ */
+final class BacklogReads {
+  /** The further partitions of a request are left to later requests. */
+  private static final int MAX_PARTITION_COUNT = 1024;
+
+  private static final int MAX_RUNNING_READ_COUNT = 64;
+
+  /** Bounds the time for which one read occupies a thread. */
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** After this time a request that has records starts no further read. */
+  private static final long MAX_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The reads of one partition. */
+  static final class Target {
+    private final PartitionKey key;
+    private final Replica replica;
+    private final int leaderEpoch;
+    private final long tombstoneHorizon;
+    private final long endOffset;
+    private final List<LogSlice> slices = new ArrayList<>(1);
+    private long nextOffset;
+    private int remainingBytes;
+    private boolean hasFailed;
+
+    Target(SessionPartition partition, Replica replica) {
+      this.key = partition.key;
+      this.replica = replica;
+      this.leaderEpoch = replica.getLeaderEpoch();
+      this.tombstoneHorizon = replica.getLog().getTombstoneHorizon();
+      this.endOffset = partition.getVisibleEndOffset(replica.getLog());
+      this.nextOffset = partition.fetchOffset;
+      this.remainingBytes = Math.max(1, partition.maxBytes);
+    }
+
+    /** Returns null if the range was deleted or found damaged. */
+    @Nullable LogSlice getRecords(int maxBytes) {
+      return slices.isEmpty() ? null : JoinedSlice.joinPrefix(slices, maxBytes);
+    }
+
+    /** The replica may have changed since the request's pass. */
+    private boolean isReadable() {
+      ReadableLog log = replica.getLog();
+      return isCurrent()
+          && (!FetchPass.isFollower(replica) || replica.admitFollowerRead())
+          && nextOffset >= log.getStartOffset()
+          && nextOffset < Math.min(endOffset, log.getHighWatermark());
+    }
+
+    /** A later horizon may have removed aborted transactions that are in the slices. */
+    private boolean isCurrent() {
+      return replica.getLeaderEpoch() == leaderEpoch
+          && replica.getLog().getTombstoneHorizon() == tombstoneHorizon;
+    }
+
+    private int computeLimitBytes() {
+      return replica.getLog().computeReadLimitBytes(nextOffset, remainingBytes);
+    }
+  }
+
+  private final EventLoop loop;
+  private final DiskReadBudget budget;
+  private final Map<PartitionKey, Target> targetsByKey = new HashMap<>();
+  private final ArrayDeque<Target> waitingTargets;
+  private final int reservationBytes;
+  private final Runnable onComplete;
+  private int runningReadCount;
+
+  /** The size of the finished reads plus the limits of the running ones. */
+  private long claimedBytes;
+
+  private boolean hasRecords;
+  private long deadlineNanos;
+  private boolean reserved;
+  private boolean closed;
+
+  /**
+   * {@code onComplete} runs in a task after {@link #start}, unless {@link #close} is called first.
+   */
+  BacklogReads(
+      EventLoop loop, DiskReadBudget budget, List<Target> targets, int maxBytes, Runnable onComplete) {
+    this.loop = loop;
+    this.budget = budget;
+    this.onComplete = onComplete;
+    waitingTargets = new ArrayDeque<>(targets.subList(0, Math.min(targets.size(), MAX_PARTITION_COUNT)));
+    waitingTargets.removeIf(target -> !target.isReadable());
+    long requestedBytes = 0;
+    for (Target target : waitingTargets) {
+      targetsByKey.put(target.key, target);
+      requestedBytes += target.computeLimitBytes();
+    }
+    int shareBytes = Math.max(MAX_READ_BYTES, budget.computeShareBytes());
+    reservationBytes = Math.clamp(requestedBytes, 1, Math.clamp(maxBytes, 1, shareBytes));
+  }
+
+  void start() {
+    budget.reserveBytes(
+        reservationBytes,
+        () -> {
+          reserved = true;
+          deadlineNanos = loop.getNanos() + MAX_DURATION_NANOS;
+          continueReading();
+        });
+  }
+
+  /** Returns null unless a read of the partition from {@code replica} has ended. */
+  @Nullable Target findResult(SessionPartition partition, Replica replica) {
+    Target target = targetsByKey.get(partition.key);
+    return target != null
+            && target.replica.equals(replica)
+            && target.isCurrent()
+            && (target.hasFailed || !target.slices.isEmpty())
+        ? target
+        : null;
+  }
+
+  /** Releases the records and the reservation, as soon as no read is running. */
+  void close() {
+    closed = true;
+    if (reserved && runningReadCount == 0) {
+      reserved = false;
+      targetsByKey.values().forEach(target -> target.slices.forEach(LogSlice::release));
+      targetsByKey.clear();
+      budget.releaseBytes(reservationBytes);
+    }
+  }
+
+  private void continueReading() {
+    if (closed) {
+      close();
+      return;
+    }
+    while (!waitingTargets.isEmpty()
+        && runningReadCount < MAX_RUNNING_READ_COUNT
+        && !(hasRecords && loop.getNanos() > deadlineNanos)) {
+      Target target = waitingTargets.element();
+      if (!target.isReadable()) {
+        waitingTargets.remove();
+        continue;
+      }
+      int maxBytes = Math.min(target.computeLimitBytes(), Math.min(reservationBytes, MAX_READ_BYTES));
+      long freeBytes = reservationBytes - claimedBytes;
+      if (2 * freeBytes < maxBytes) {
+        break;
+      }
+      startRead(waitingTargets.remove(), (int) Math.min(maxBytes, freeBytes));
+    }
+    if (runningReadCount == 0) {
+      onComplete.run();
+    }
+  }
+
+  private void startRead(Target target, int maxBytes) {
+    ReadableLog log = target.replica.getLog();
+    runningReadCount++;
+    claimedBytes += maxBytes;
+    log.readShared(
+        target.nextOffset,
+        target.endOffset,
+        maxBytes,
+        slice -> {
+          runningReadCount--;
+          claimedBytes -= maxBytes;
+          if (slice == null) {
+            target.hasFailed = true;
+          } else {
+            addSlice(target, slice, maxBytes);
+          }
+          continueReading();
+        });
+  }
+
+  private void addSlice(Target target, LogSlice slice, int maxBytes) {
+    int sizeBytes = slice.getSizeBytes();
+    if (target.slices.isEmpty() && FetchPass.isSkippable(slice, target.endOffset)) {
+      target.nextOffset = slice.getEndOffset();
+      waitingTargets.addFirst(target);
+      slice.release();
+      return;
+    }
+    if (!target.slices.isEmpty() && (sizeBytes == 0 || sizeBytes > target.remainingBytes)) {
+      slice.release();
+      return;
+    }
+    boolean isLastRead = maxBytes >= target.remainingBytes && 2L * sizeBytes >= maxBytes;
+    target.slices.add(slice);
+    target.nextOffset = slice.getEndOffset();
+    target.remainingBytes -= sizeBytes;
+    claimedBytes += sizeBytes;
+    hasRecords |= sizeBytes > 0;
+    if (!isLastRead && sizeBytes > 0 && target.remainingBytes > 0) {
+      waitingTargets.addLast(target);
+    }
+  }
+}
