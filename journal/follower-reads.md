@@ -16,8 +16,10 @@ is unreachable would be simpler, but each controller outage would then move all 
 | Option | Outcome |
 |---|---|
 | `OFFSET_OUT_OF_RANGE`, as Kafka answers | Rejected. librdkafka resets its position unless the offset is above the reported high watermark |
-| `NOT_LEADER_OR_FOLLOWER` | Used if the image names no other leader. It relies on the client dropping its selection after an error |
+| `NOT_LEADER_OR_FOLLOWER` | Used if the image names no other leader. KafkaJS keeps its selection after an error, for five minutes |
 | No error, and the leader as the preferred replica | Chosen. A client that was redirected here follows this redirect by the same code |
+
+KafkaJS also keeps the leader that it was sent back to. A former leader therefore redirects a consumer that has a rack and names no leader epoch.
 
 `UNKNOWN_LEADER_EPOCH` is replaced too: Java's `FetchCollector` retries it on the same broker without clearing the selection.
 

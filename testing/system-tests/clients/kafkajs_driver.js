@@ -34,7 +34,7 @@ async function produceRecords() {
 }
 
 async function consumeRecords() {
-  const consumer = kafka.consumer({ groupId: settings["group.id"], maxWaitTimeInMs: 100 });
+  const consumer = kafka.consumer({ groupId: settings["group.id"], maxWaitTimeInMs: 100, rackId: settings["client.rack"] });
   consumer.on(consumer.events.GROUP_JOIN, ({ payload }) => console.log(`Assigned:${payload.memberAssignment[topic]}`));
   await consumer.connect();
   await consumer.subscribe({ topic, fromBeginning: true });

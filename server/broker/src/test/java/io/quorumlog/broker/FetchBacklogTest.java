@@ -73,7 +73,8 @@ class FetchBacklogTest {
     return IntStream.range(0, recordCounts.length)
         .boxed()
         .flatMap(
-            index -> IntStream.range(0, recordCounts[index]).mapToObj(offset -> index + ":" + offset))
+            index ->
+                IntStream.range(0, recordCounts[index]).mapToObj(offset -> index + ":" + offset))
         .toList();
   }
 }

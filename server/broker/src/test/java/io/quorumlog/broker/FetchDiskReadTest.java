@@ -70,7 +70,8 @@ class FetchDiskReadTest extends FetchFixture {
             .toList();
 
     assertThat(calls)
-        .allSatisfy(call -> assertThat(listValues(call.waitForResponse())).containsExactly("0:" + value));
+        .allSatisfy(
+            call -> assertThat(listValues(call.waitForResponse())).containsExactly("0:" + value));
   }
 
   @Test

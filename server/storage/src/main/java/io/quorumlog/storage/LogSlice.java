@@ -1,7 +1,7 @@
 package io.quorumlog.storage;
 
-import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.runtime.CompositeOutput;
 
 /** Consecutive whole batches of one partition, possibly none. */
 public interface LogSlice {

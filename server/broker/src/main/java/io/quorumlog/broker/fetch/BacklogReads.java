@@ -97,11 +97,16 @@ final class BacklogReads {
    * {@code onComplete} runs in a task after {@link #start}, unless {@link #close} is called first.
    */
   BacklogReads(
-      EventLoop loop, DiskReadBudget budget, List<Target> targets, int maxBytes, Runnable onComplete) {
+      EventLoop loop,
+      DiskReadBudget budget,
+      List<Target> targets,
+      int maxBytes,
+      Runnable onComplete) {
     this.loop = loop;
     this.budget = budget;
     this.onComplete = onComplete;
-    waitingTargets = new ArrayDeque<>(targets.subList(0, Math.min(targets.size(), MAX_PARTITION_COUNT)));
+    waitingTargets =
+        new ArrayDeque<>(targets.subList(0, Math.min(targets.size(), MAX_PARTITION_COUNT)));
     waitingTargets.removeIf(target -> !target.isReadable());
     long requestedBytes = 0;
     for (Target target : waitingTargets) {
@@ -157,7 +162,8 @@ final class BacklogReads {
         waitingTargets.remove();
         continue;
       }
-      int maxBytes = Math.min(target.computeLimitBytes(), Math.min(reservationBytes, MAX_READ_BYTES));
+      int maxBytes =
+          Math.min(target.computeLimitBytes(), Math.min(reservationBytes, MAX_READ_BYTES));
       long freeBytes = reservationBytes - claimedBytes;
       if (2 * freeBytes < maxBytes) {
         break;

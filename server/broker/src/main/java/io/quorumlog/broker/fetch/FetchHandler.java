@@ -1,7 +1,5 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.runtime.CompositeOutput;
-import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -9,8 +7,10 @@ import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.SliceScheduler;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -46,7 +46,14 @@ public final class FetchHandler {
             new SliceScheduler(loop),
             new LeaderLookup(services),
             new Deadlines(loop),
-            new DiskReadBudget(loop, services.runtime().getMemoryBudget().limitBytes(MemoryBudget.Pool.FETCH_READS, services.settings().get(RequestSettings.MAX_DISK_READ_BYTES))),
+            new DiskReadBudget(
+                loop,
+                services
+                    .runtime()
+                    .getMemoryBudget()
+                    .limitBytes(
+                        MemoryBudget.Pool.FETCH_READS,
+                        services.settings().get(RequestSettings.MAX_DISK_READ_BYTES))),
             new FetchScheduler(
                 loop,
                 services.replicas(),
@@ -129,6 +136,11 @@ public final class FetchHandler {
     context.sendEncodedResponse(
         output ->
             FetchResponseEncoder.encodeResponse(
-                CompositeOutput.createCopying(output), context, 0, error, FetchSession.NO_SESSION_ID, List.of()));
+                CompositeOutput.createCopying(output),
+                context,
+                0,
+                error,
+                FetchSession.NO_SESSION_ID,
+                List.of()));
   }
 }

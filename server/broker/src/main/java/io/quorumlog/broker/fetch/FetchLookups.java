@@ -1,17 +1,17 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.DiskReadBudget;
+import io.quorumlog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The asynchronous lookups of one Fetch request: backlog reads, whether the image is current,
- * and whether leaders still lead. Each kind runs at most once, so a request ends in bounded time.
+ * The asynchronous lookups of one Fetch request: backlog reads, whether the image is current, and
+ * whether leaders still lead. Each kind runs at most once, so a request ends in bounded time.
  */
 final class FetchLookups {
   private final EventLoop loop;
@@ -29,7 +29,8 @@ final class FetchLookups {
    * {@code onCompleted} runs whenever the last running task ends, which may be inside the call that
    * starts it.
    */
-  FetchLookups(EventLoop loop, LeaderLookup leaders, DiskReadBudget diskReadBudget, Runnable onCompleted) {
+  FetchLookups(
+      EventLoop loop, LeaderLookup leaders, DiskReadBudget diskReadBudget, Runnable onCompleted) {
     this.loop = loop;
     this.leaders = leaders;
     this.diskReadBudget = diskReadBudget;

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.broker.request.LeaderHint;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.metadata.PartitionState;
@@ -8,6 +7,7 @@ import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
@@ -257,8 +257,8 @@ final class FetchPass {
   }
 
   /**
-   * Sends the client to another broker. One that may have chosen this broker as a follower is
-   * redirected if possible: not every client gives up that choice after an error.
+   * Sends the client to another broker. One that may have been redirected here is redirected again
+   * if possible, because KafkaJS keeps its selection after an error.
    */
   private void addMissingLeaderResult(SessionPartition partition) {
     TopicImage topic = partition.key.findTopic(leaders.getImage());
@@ -272,7 +272,7 @@ final class FetchPass {
     if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && topic == null && session.usesTopicIds) {
       error = Errors.UNKNOWN_TOPIC_ID;
     }
-    if (isLocalRack) {
+    if (routing.mayHaveBeenRedirected(session.clientRack, partition)) {
       PartitionState state = LeaderLookup.findPartition(topic, partitionIndex);
       if (error == Errors.NOT_LEADER_OR_FOLLOWER
           && state != null
@@ -352,9 +352,13 @@ final class FetchPass {
     }
     long endOffset = partition.getVisibleEndOffset(log);
     BacklogReads.Target backlogRead =
-        fetch.hasStartedBacklogReads() ? fetch.getLookups().findBacklogRead(partition, replica) : null;
+        fetch.hasStartedBacklogReads()
+            ? fetch.getLookups().findBacklogRead(partition, replica)
+            : null;
     LogSlice records =
-        backlogRead == null ? readInline(partition, log, limitBytes) : backlogRead.getRecords(limitBytes);
+        backlogRead == null
+            ? readInline(partition, log, limitBytes)
+            : backlogRead.getRecords(limitBytes);
     urgent |= records == null || backlogRead != null;
     if (records == null && backlogRead == null) {
       if (backlogTargets == null) {
@@ -390,7 +394,8 @@ final class FetchPass {
   }
 
   /** Returns null if the records are not in memory, or are too many to copy in this task. */
-  private @Nullable LogSlice readInline(SessionPartition partition, ReadableLog log, int limitBytes) {
+  private @Nullable LogSlice readInline(
+      SessionPartition partition, ReadableLog log, int limitBytes) {
     int maxInlineBytes = Math.max(1, Math.min(limitBytes, MAX_INLINE_BYTES - inlineBytes));
     long endOffset = partition.getVisibleEndOffset(log);
     LogSlice records = log.readFromMemory(partition.fetchOffset, endOffset, maxInlineBytes);

@@ -74,6 +74,10 @@ record PartitionResult(
         readReplicaId);
   }
 
+  boolean isRedirectToFollower() {
+    return readReplicaId != Replica.NO_BROKER && highWatermark >= 0;
+  }
+
   int getRecordBytes() {
     return records == null ? 0 : records.getSizeBytes();
   }

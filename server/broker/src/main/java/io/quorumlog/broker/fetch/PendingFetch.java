@@ -1,14 +1,14 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.runtime.CompositeOutput;
-import java.util.function.Consumer;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +121,8 @@ final class PendingFetch extends Deadlines.Entry {
    */
   FetchLookups getLookups() {
     if (lookups == null) {
-      lookups = new FetchLookups(shared.loop(), shared.leaders(), shared.diskReadBudget(), this::wakeUp);
+      lookups =
+          new FetchLookups(shared.loop(), shared.leaders(), shared.diskReadBudget(), this::wakeUp);
     }
     return lookups;
   }

@@ -55,6 +55,15 @@ final class RackRouting {
     return !clientRack.isEmpty() && clientRack.equals(rack);
   }
 
+  /**
+   * Returns whether a redirect may have sent the consumer here: to a follower, or back to what was
+   * then the leader. One that names the leader epoch drops the latter with the next epoch.
+   */
+  boolean mayHaveBeenRedirected(String clientRack, SessionPartition partition) {
+    return isLocalRack(clientRack)
+        || (!clientRack.isEmpty() && !rack.isEmpty() && partition.currentLeaderEpoch < 0);
+  }
+
   /** Returns whether {@code state} names another broker as the leader. */
   boolean hasRemoteLeader(PartitionState state) {
     return state.leaderId() != PartitionState.NO_LEADER && state.leaderId() != brokerId;
@@ -82,7 +91,7 @@ final class RackRouting {
       return;
     }
     for (PartitionResult result : results) {
-      if (result.readReplicaId() != Replica.NO_BROKER) {
+      if (result.isRedirectToFollower()) {
         Key key = new Key(context, result.partition());
         Redirect redirect = redirects.computeIfAbsent(key, _ -> new Redirect());
         redirect.fetchOffset = result.partition().fetchOffset;

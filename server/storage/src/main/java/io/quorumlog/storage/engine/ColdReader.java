@@ -1,51 +1,46 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.segment.BufferSlice;
-import java.util.Iterator;
-import io.quorumlog.runtime.EventLoop;
-import io.quorumlog.storage.segment.BatchScan;
-import io.quorumlog.storage.segment.ExtentScan;
-import io.quorumlog.storage.segment.PageCache;
-import io.quorumlog.storage.segment.SegmentBlock;
-import io.quorumlog.storage.segment.SliceBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
-import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.OpenFiles;
+import io.quorumlog.storage.segment.BatchScan;
+import io.quorumlog.storage.segment.BufferSlice;
 import io.quorumlog.storage.segment.CopiedSlice;
+import io.quorumlog.storage.segment.ExtentScan;
+import io.quorumlog.storage.segment.PageCache;
 import io.quorumlog.storage.segment.PagePool;
 import io.quorumlog.storage.segment.Segment;
+import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentReader;
+import io.quorumlog.storage.segment.SliceBuilder;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TimestampScan;
-import io.quorumlog.storage.wal.FrameReader;
 import io.quorumlog.storage.wal.WalFrame;
 import io.quorumlog.storage.wal.WalSector;
 import io.quorumlog.storage.wal.WriteAheadLog;
-import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads batches from files in a {@link ReaderPool}. Each read is planned on the event loop from immutable
- * values, so it needs no lock; the caller discards the result if the log has changed meanwhile.
+ * Reads batches from files in a {@link ReaderPool}. Each read is planned on the event loop from
+ * immutable values, so it needs no lock; the caller discards the result if the log has changed
+ * meanwhile.
  */
 final class ColdReader {
 
@@ -149,18 +144,18 @@ final class ColdReader {
       batches.add(planBatch(log.tail, index));
     }
     return readers -> {
-          try {
-            for (TailBatch batch : batches) {
-              slice.addBatches(batch.readBatch(readers), toOffset, maxBytes);
-            }
-          } catch (DamagedDataException e) {
-            // As in a segment, only the read that starts at the damage fails.
-            if (slice.getSizeBytes() == 0) {
-              throw e;
-            }
-          }
-          return slice;
-        };
+      try {
+        for (TailBatch batch : batches) {
+          slice.addBatches(batch.readBatch(readers), toOffset, maxBytes);
+        }
+      } catch (DamagedDataException e) {
+        // As in a segment, only the read that starts at the damage fails.
+        if (slice.getSizeBytes() == 0) {
+          throw e;
+        }
+      }
+      return slice;
+    };
   }
 
   /** Implements {@code PartitionLog.findReadableOffset}. */
@@ -198,7 +193,9 @@ final class ColdReader {
             Extent extent = candidate.getKey();
             long minOffset = Math.max(fromOffset, extent.startOffset());
             long intactOffset =
-                readers.getSegmentReader().findIntactOffset(candidate.getValue(), partitionId, minOffset);
+                readers
+                    .getSegmentReader()
+                    .findIntactOffset(candidate.getValue(), partitionId, minOffset);
             return intactOffset >= 0 && intactOffset < extent.endOffset()
                 ? Long.valueOf(Math.max(minOffset, intactOffset))
                 : null;

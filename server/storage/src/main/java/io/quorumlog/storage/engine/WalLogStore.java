@@ -10,7 +10,6 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.runtime.Timer;
-import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.RetentionSource;
@@ -106,12 +105,7 @@ public final class WalLogStore implements LogStore {
             this::handleSync);
     wal.applyCheckpoint(recovered.checkpoint().walStart(), recovered.checkpoint().tailFrames());
     this.coldReader =
-        new ColdReader(
-            loop,
-            settings,
-            recovered.disk(),
-            wal,
-            runtime.getMemoryBudget());
+        new ColdReader(loop, settings, recovered.disk(), wal, runtime.getMemoryBudget());
     this.producerMemory =
         new ProducerMemory(ProducerLimits.derive(settings, runtime.getMemoryBudget()), clock);
     this.transactionMemory = new TransactionMemory(runtime.getMemoryBudget());

@@ -2,8 +2,6 @@ package io.quorumlog.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
-import io.quorumlog.storage.BatchHeader;
-import io.quorumlog.storage.LogSlice;
 import java.util.ArrayDeque;
 
 /** A slice that owns a heap copy of its batches. */
@@ -41,7 +39,8 @@ public final class CopiedSlice extends SliceBuilder {
   public void writeTo(ByteBuf output) {
     int sizeBytes = getSizeBytes();
     if (sizeBytes > 0 && pages.isEmpty()) {
-      throw new InvariantViolationException("use of a released slice with endOffset=" + getEndOffset());
+      throw new InvariantViolationException(
+          "use of a released slice with endOffset=" + getEndOffset());
     }
     output.ensureWritable(sizeBytes);
     int remainingBytes = sizeBytes;

@@ -1,13 +1,13 @@
 package io.quorumlog.storage.segment;
 
-import java.util.List;
-import java.util.stream.Stream;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.file.UncachedReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The recently read pages of segments' indexes and small blocks, in direct memory. One page serves
@@ -39,7 +39,8 @@ public final class PageCache {
   /**
    * One is held during each device read, so that threads which miss the same pages read them once.
    */
-  private final List<Object> loadLocks = Stream.generate(Object::new).limit(LOAD_LOCK_COUNT).toList();
+  private final List<Object> loadLocks =
+      Stream.generate(Object::new).limit(LOAD_LOCK_COUNT).toList();
 
   public PageCache(long maxBytes) {
     this.maxPageCount = Math.max(1, maxBytes / PAGE_BYTES);
@@ -92,7 +93,9 @@ public final class PageCache {
     }
   }
 
-  /** Caches the page of {@code fileOffset} and its missing successors, and copies from the first. */
+  /**
+   * Caches the page of {@code fileOffset} and its missing successors, and copies from the first.
+   */
   private void loadPages(
       UncachedReader reader, Segment segment, long fileOffset, ByteBuffer target, int loadBytes)
       throws IOException {

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.segment;
 
-import io.quorumlog.storage.segment.SparseSearch.Order;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -10,6 +9,7 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.file.UncachedReader;
+import io.quorumlog.storage.segment.SparseSearch.Order;
 import io.quorumlog.storage.state.Extent;
 import java.io.Closeable;
 import java.io.IOException;
@@ -260,8 +260,7 @@ public final class SegmentReader implements Closeable {
         : Math.min(last.fileOffset() + last.sizeBytes(), first.fileOffset() + maxBytes);
   }
 
-  Order compareSegment(Segment segment, PartitionId partitionId, long offset)
-      throws IOException {
+  Order compareSegment(Segment segment, PartitionId partitionId, long offset) throws IOException {
     try {
       int index = findBlock(segment, partitionId, offset);
       if (index < segment.blockCount()

@@ -2,13 +2,10 @@ package io.quorumlog.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.StorageSettings;
-import io.quorumlog.storage.TestBatch;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Many segments lie between the batches of partition 0. One thread reads. */
@@ -34,7 +31,9 @@ class ReadFairnessTest {
     harness.appendCheckpointed(0, 1, 50);
 
     harness.restartAfterPowerLoss();
-    harness.openLog(0).readFromDisk(1, 2, 1 << 20, slice -> sparseResults.add(slice.getEndOffset()));
+    harness
+        .openLog(0)
+        .readFromDisk(1, 2, 1 << 20, slice -> sparseResults.add(slice.getEndOffset()));
     assertOtherReadIsPrompt();
     assertThat(sparseResults).containsExactly(2L);
 
@@ -42,7 +41,8 @@ class ReadFairnessTest {
     harness.restartAfterPowerLoss();
     harness
         .openLog(0)
-        .findOffsetByTimestamp(1, result -> sparseResults.add(((TimestampSearch.Found) result).offset()));
+        .findOffsetByTimestamp(
+            1, result -> sparseResults.add(((TimestampSearch.Found) result).offset()));
     assertOtherReadIsPrompt();
     assertThat(sparseResults).containsExactly(1L);
   }
