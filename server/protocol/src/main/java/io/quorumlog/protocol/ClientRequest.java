@@ -1,11 +1,10 @@
 package io.quorumlog.protocol;
 
-import io.quorumlog.runtime.CompositeOutput;
-import io.quorumlog.runtime.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.Connection;
 import java.util.ArrayList;
 import java.util.Iterator;

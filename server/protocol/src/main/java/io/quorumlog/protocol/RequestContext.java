@@ -1,7 +1,7 @@
 package io.quorumlog.protocol;
 
-import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.runtime.CompositeOutput;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

@@ -405,8 +405,7 @@ final class FetchPass {
     if (records == null || maxInlineBytes >= limitBytes) {
       return records;
     }
-    boolean isCutShort =
-        records.getEndOffset() < endOffset && !fetch.hasStartedBacklogReads();
+    boolean isCutShort = records.getEndOffset() < endOffset && !fetch.hasStartedBacklogReads();
     return isCutShort || (inlineBytes > 0 && records.getSizeBytes() > maxInlineBytes)
         ? null
         : records;

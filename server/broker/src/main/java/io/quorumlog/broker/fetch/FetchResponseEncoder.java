@@ -1,9 +1,9 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.ResponseWriter;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
 import java.util.List;
@@ -44,7 +44,8 @@ final class FetchResponseEncoder {
       topicCount += startsTopic(results, index) ? 1 : 0;
       PartitionResult result = results.get(index);
       estimatedBytes +=
-          PARTITION_OVERHEAD_BYTES + (result.records() instanceof JoinedSlice ? 0 : result.getRecordBytes());
+          PARTITION_OVERHEAD_BYTES
+              + (result.records() instanceof JoinedSlice ? 0 : result.getRecordBytes());
     }
     output.ensureWritable(estimatedBytes);
     ResponseWriter writer = new ResponseWriter(output, version >= FIRST_FLEXIBLE_VERSION);

@@ -1,9 +1,7 @@
 package io.quorumlog.runtime.system;
 
-import java.util.Collections;
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.FixedRecvByteBufAllocator;
@@ -13,6 +11,7 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.ConnectionHandler.CloseReason;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -241,7 +240,9 @@ final class SystemConnection implements Connection {
   public void sendSharedBuffers(List<ByteBuf> parts) {
     if (isClient && isWritable()) {
       startSharedFrame(
-          parts.stream().mapToInt(ByteBuf::readableBytes).sum(), parts, Collections.emptyIterator());
+          parts.stream().mapToInt(ByteBuf::readableBytes).sum(),
+          parts,
+          Collections.emptyIterator());
     } else {
       Connection.super.sendSharedBuffers(parts);
     }
