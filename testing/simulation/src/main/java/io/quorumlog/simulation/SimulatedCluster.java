@@ -1,6 +1,7 @@
 package io.quorumlog.simulation;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
@@ -171,6 +172,14 @@ public final class SimulatedCluster {
 
   public int getLeaderId(TopicPartition partition) {
     return getState(partition).leaderId();
+  }
+
+  /** Returns the coordinator of a group or transactional id, or a negative value. */
+  public int getCoordinatorId(String key) {
+    TopicImage topic = getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    return topic == null
+        ? PartitionState.NO_LEADER
+        : topic.getLeaderId(GroupRouter.computePartitionIndex(key, topic.getPartitionCount()));
   }
 
   public boolean hasLeaderOtherThan(TopicPartition partition, int brokerId) {

@@ -154,7 +154,7 @@ public final class SimulatedClient {
                 recordFetch(partition, fetchOffset, result), result.preferredReadReplica()));
   }
 
-  private static FetchRequestData createFetch(
+  static FetchRequestData createFetch(
       TopicPartition partition, int leaderEpoch, long fetchOffset, int maxBytes) {
     return new FetchRequestData()
         .setMaxWaitMs(FETCH_WAIT_MILLIS)
@@ -173,7 +173,7 @@ public final class SimulatedClient {
                                 .setPartitionMaxBytes(maxBytes)))));
   }
 
-  private <T> void sendFetch(
+  <T> void sendFetch(
       int brokerId,
       FetchRequestData request,
       Consumer<Outcome<T>> callback,
@@ -374,6 +374,10 @@ public final class SimulatedClient {
               "client." + ApiKeys.forId(request.apiKey()).name + "." + outcome.error());
           callback.accept(outcome);
         });
+  }
+
+  long getWallClockMillis() {
+    return loop.getWallClockMillis();
   }
 
   boolean hasAnswered(int brokerId) {

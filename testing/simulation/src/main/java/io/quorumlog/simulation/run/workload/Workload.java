@@ -74,8 +74,13 @@ abstract class Workload {
     stopping = true;
   }
 
+  /** Returns whether work is in progress that outlasts the operation that started it. */
+  boolean hasPendingWork() {
+    return false;
+  }
+
   final boolean isStopped() {
-    return stopped;
+    return stopped && !hasPendingWork();
   }
 
   final long getSuccessCount() {
