@@ -3,7 +3,7 @@
 import sys
 import threading
 
-from confluent_kafka import Consumer, KafkaException, Producer
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
 
 def print_record(message):
@@ -12,8 +12,6 @@ def print_record(message):
 
 def produce_records(topic, settings, input_ended):
     producer = Producer(settings)
-    if "transactional.id" in settings:
-        producer.init_transactions()
 
     def handle_delivery(error, message):
         if error:
@@ -55,6 +53,32 @@ def consume_records(topic, settings, input_ended):
     consumer.close()
 
 
+def copy_records(topic, settings, _):
+    """Any exception ends the process, whose next instance continues from the committed offsets."""
+    output_topic = settings.pop("group.id")
+    producer = Producer({"transaction.timeout.ms": 10000, **settings})
+    del settings["transactional.id"]
+    group_settings = {"group.id": output_topic, "session.timeout.ms": 6000, "heartbeat.interval.ms": 500}
+    consumer = Consumer({"auto.offset.reset": "earliest", "enable.auto.commit": False, **group_settings, **settings})
+    producer.init_transactions()
+    messages = []
+    # The next owner of a revoked partition reads its uncommitted messages again.
+    consumer.subscribe([topic], on_revoke=lambda *_: messages.clear())
+    while True:
+        message = consumer.poll(0 if messages else 0.1)
+        if message is not None and not message.error():
+            messages.append(message)
+        elif messages:
+            producer.begin_transaction()
+            for message in messages:
+                producer.produce(output_topic, message.value(), message.key())
+            end_offsets = {message.partition(): message.offset() + 1 for message in messages}
+            offsets = [TopicPartition(topic, index, offset) for index, offset in end_offsets.items()]
+            producer.send_offsets_to_transaction(offsets, consumer.consumer_group_metadata())
+            producer.commit_transaction()
+            messages.clear()
+
+
 if __name__ == "__main__":
-    run_mode = {"produce": produce_records, "consume": consume_records}[sys.argv[1]]
+    run_mode = {"produce": produce_records, "consume": consume_records, "copy": copy_records}[sys.argv[1]]
     run_mode(sys.argv[2], dict(argument.split("=", 1) for argument in sys.argv[3:]), threading.Event())

@@ -162,7 +162,8 @@ public final class BrokerNode implements Node {
         new ArrayList<>(
             PartitionApis.createBindings(
                 services,
-                new ProducerIdHandler(producerIds, coordinator::initTransactionalProducer)));
+                new ProducerIdHandler(producerIds, coordinator::initTransactionalProducer),
+                coordinator.getTransactionVerifier()));
     coordinator
         .getApiBindings()
         .forEach(binding -> bindings.add(services.loadMeter().observeGroups(binding)));

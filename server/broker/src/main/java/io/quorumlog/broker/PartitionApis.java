@@ -9,30 +9,20 @@ import io.quorumlog.broker.offsets.ListOffsetsHandler;
 import io.quorumlog.broker.produce.ProduceHandler;
 import io.quorumlog.broker.produce.ProducerIdHandler;
 import io.quorumlog.broker.request.BrokerServices;
-import io.quorumlog.coordinator.transaction.TransactionVerifier.Verification;
+import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.ResponseWorker;
 import java.util.List;
-import org.apache.kafka.common.protocol.Errors;
 
 /** The APIs that read and write partitions. */
 final class PartitionApis {
   private PartitionApis() {}
 
   static List<ApiBinding<?>> createBindings(
-      BrokerServices services, ProducerIdHandler producerIds) {
+      BrokerServices services, ProducerIdHandler producerIds, TransactionVerifier verifier) {
     var worker = new ResponseWorker(services.loop(), "offset-requests");
     return List.of(
-        new ProduceHandler(
-                services,
-                (_, _, callback) ->
-                    services
-                        .loop()
-                        .execute(
-                            () ->
-                                callback.accept(
-                                    new Verification(Errors.INVALID_PRODUCER_ID_MAPPING, 0))))
-            .getApiBinding(),
+        new ProduceHandler(services, verifier).getApiBinding(),
         producerIds.getApiBinding(),
         new FetchHandler(services).getApiBinding(),
         new ListOffsetsHandler(services, worker).getApiBinding(),

@@ -11,6 +11,7 @@ import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.SecurityProtocol;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataBatches;
@@ -45,6 +46,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Broker 1's client port, request handlers and metadata on the simulated runtime, over stub
@@ -138,8 +140,13 @@ final class BrokerFixture {
                     services,
                     new ProducerIdHandler(
                         new ProducerIds(services),
-                        (_, context) ->
-                            context.closeConnection("this broker has no coordinator")))),
+                        (_, context) -> context.closeConnection("this broker has no coordinator")),
+                    (_, _, callback) ->
+                        loop.execute(
+                            () ->
+                                callback.accept(
+                                    new TransactionVerifier.Verification(
+                                        Errors.INVALID_PRODUCER_ID_MAPPING, 0))))),
             List.of(new ClientListener("PLAINTEXT", SecurityProtocol.PLAINTEXT, ENDPOINT)),
             new ClientSecurity(runtime, loop, settings, services.metadata()));
     applyRecords(

@@ -31,7 +31,7 @@ public final class FeatureLevels {
   public static final int SHARES_TOPIC_LISTS = 6;
 
   /** The lowest level with transactions. */
-  public static final int TRANSACTIONS = 7;
+  public static final int TRANSACTIONS = 6;
 
   /** The lowest level whose metadata records the brokers on which a deposed leader may run. */
   public static final int RECORDS_HANDOVERS = 6;

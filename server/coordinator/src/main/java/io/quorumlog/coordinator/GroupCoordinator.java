@@ -28,6 +28,7 @@ import io.quorumlog.coordinator.transaction.LeaderCalls;
 import io.quorumlog.coordinator.transaction.LocalCallHandler;
 import io.quorumlog.coordinator.transaction.PartitionVerifier;
 import io.quorumlog.coordinator.transaction.TransactionEnvironment;
+import io.quorumlog.coordinator.transaction.TransactionStatistics;
 import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.ApiBinding;
@@ -78,7 +79,6 @@ public final class GroupCoordinator {
   private final TransactionVerifier verifier;
   private final TransactionApis transactions;
   private final List<ApiBinding<?>> apiBindings;
-  private final List<ApiBinding<?>> transactionBindings;
 
   public GroupCoordinator(
       NodeRuntime runtime,
@@ -159,9 +159,7 @@ public final class GroupCoordinator {
             ApiBinding.of(DescribeGroupsRequestData.class, 0, 6, descriptions::describeGroups),
             ApiBinding.of(ListGroupsRequestData.class, 0, 5, descriptions::listGroups),
             ApiBinding.of(DeleteGroupsRequestData.class, 0, 2, deletions::deleteGroups),
-            ApiBinding.of(OffsetDeleteRequestData.class, 0, 0, deletions::deleteOffsets));
-    transactionBindings =
-        List.of(
+            ApiBinding.of(OffsetDeleteRequestData.class, 0, 0, deletions::deleteOffsets),
             ApiBinding.of(AddPartitionsToTxnRequestData.class, 0, 3, transactions::addPartitions),
             ApiBinding.of(AddOffsetsToTxnRequestData.class, 0, 4, transactions::addOffsets),
             ApiBinding.of(
@@ -192,15 +190,16 @@ public final class GroupCoordinator {
     return shard == null ? null : List.copyOf(shard.getStore().getGroups());
   }
 
+  /** Describes the transactional ids that this broker coordinates now. */
+  public TransactionStatistics collectTransactionStatistics() {
+    return router.collectTransactionStatistics();
+  }
+
   /** Returns the topics that the members of {@code groupId} are known to subscribe to. */
   public Set<String> listSubscribedTopics(String groupId) {
     Group group = router.findGroup(groupId);
     Set<String> topicNames = group == null ? null : group.findSubscribedTopics();
     return topicNames == null ? Set.of() : topicNames;
-  }
-
-  public List<ApiBinding<?>> getTransactionBindings() {
-    return transactionBindings;
   }
 
   /** Handles an InitProducerId request that has a transactional id. */

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -201,6 +202,13 @@ final class CoordinatorFixture {
   }
 
   ApiBinding<?> getBinding(ApiKeys apiKey) {
+    if (apiKey == ApiKeys.INIT_PRODUCER_ID) {
+      return ApiBinding.of(
+          InitProducerIdRequestData.class,
+          0,
+          5,
+          coordinators.get(targetBrokerId)::initTransactionalProducer);
+    }
     return coordinators.get(targetBrokerId).getApiBindings().stream()
         .filter(binding -> binding.apiKey() == apiKey)
         .findFirst()

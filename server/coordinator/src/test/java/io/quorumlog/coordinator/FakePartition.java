@@ -122,12 +122,16 @@ final class FakePartition {
 
   /** Appends and commits {@code record} without a coordinator, as an earlier version may have. */
   void storeRecord(OffsetsLogRecord record) {
+    storeRecord(record, FeatureLevels.MIN_SUPPORTED);
+  }
+
+  void storeRecord(OffsetsLogRecord record, int level) {
     batches.add(
         Utils.toArray(
             MemoryRecords.withRecords(
                     batches.size(),
                     Compression.NONE,
-                    new SimpleRecord(CODEC.encodeStored(record, FeatureLevels.MIN_SUPPORTED)))
+                    new SimpleRecord(CODEC.encodeStored(record, level)))
                 .buffer()));
     commitRecords(getUncommittedCount());
   }

@@ -45,6 +45,7 @@ final class GroupClient {
   String memberId = "";
   @Nullable String instanceId;
   int generation = -1;
+  boolean requiresStable;
   String protocolType = "consumer";
   List<String> protocolNames = List.of("range");
   List<String> topics = List.of(CoordinatorFixture.TOPIC);
@@ -230,7 +231,7 @@ final class GroupClient {
   record Fetched(Errors error, long offset, String metadata) {}
 
   Fetched fetchOffset(int partitionIndex) {
-    var request = new OffsetFetchRequestData();
+    var request = new OffsetFetchRequestData().setRequireStable(requiresStable);
     if (maxVersion < 8) {
       request
           .setGroupId(groupId)

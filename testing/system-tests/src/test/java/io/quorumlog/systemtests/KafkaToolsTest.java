@@ -1,9 +1,13 @@
 package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.launcher.Topology;
+import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.junit.jupiter.api.Test;
 
 /** Apache Kafka's command-line tools, unchanged. */
@@ -64,11 +68,23 @@ class KafkaToolsTest extends SharedClusterTest {
   }
 
   @Test
-  void listsConfigResourcesButNoTransactionsOrMetricsSubscriptions() throws Exception {
-    assertThat(runTool("TransactionsCommand", "list").lines())
-        .singleElement()
-        .asString()
-        .startsWith("TransactionalId");
+  void listsDescribesAndTerminatesTransaction() throws Exception {
+    Clients.createTopic(cluster, "transfers", 1);
+    try (var producer = Clients.createProducer(cluster, Map.of("transactional.id", "bank"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("transfers", "value")).get();
+
+      assertThat(runTool("TransactionsCommand", "list")).containsPattern("bank.*Ongoing");
+      assertThat(runTool("TransactionsCommand", "describe --transactional-id bank"))
+          .containsPattern("bank.*Ongoing.*transfers-0");
+      runTool("TransactionsCommand", "forceTerminateTransaction --transactionalId bank");
+      assertThatThrownBy(producer::commitTransaction).isInstanceOf(ProducerFencedException.class);
+    }
+  }
+
+  @Test
+  void listsConfigResourcesButNoMetricsSubscriptions() throws Exception {
     assertThat(runTool("ClientMetricsCommand", "--list")).isBlank();
     try (Admin admin = Clients.createAdmin(cluster)) {
       assertThat(admin.listConfigResources().all().get())

@@ -21,7 +21,7 @@ public enum Signal {
   }
 
   /** Does nothing if the process has exited. */
-  void sendTo(long pid) {
+  public void sendTo(long pid) {
     // kill(2) takes 0 and negative values for process groups.
     if (pid <= 0) {
       throw new IllegalArgumentException("pid must be positive, got " + pid);

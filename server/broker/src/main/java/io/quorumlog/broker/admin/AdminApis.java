@@ -32,8 +32,6 @@ import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.ListConfigResourcesRequestData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
-import org.apache.kafka.common.message.ListTransactionsRequestData;
-import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.RemoveRaftVoterRequestData;
 import org.apache.kafka.common.message.UnregisterBrokerRequestData;
@@ -97,12 +95,6 @@ public final class AdminApis {
             0,
             1,
             new ListConfigResourcesHandler(view, controller, worker)::handleRequest),
-        // No transaction can begin, so the list is empty.
-        ApiBinding.of(
-            ListTransactionsRequestData.class,
-            0,
-            2,
-            (_, context) -> context.sendResponse(new ListTransactionsResponseData())),
         ApiBinding.of(
             DescribeConfigsRequestData.class,
             1,

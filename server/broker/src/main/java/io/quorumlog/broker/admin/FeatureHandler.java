@@ -19,6 +19,9 @@ final class FeatureHandler {
   /** The first version without a result for each feature. */
   private static final int SINGLE_RESULT_VERSION = 2;
 
+  private static final String TRANSACTION_FEATURE_NAME = "transaction.version";
+  private static final short TRANSACTION_VERSION = 2;
+
   private final MetadataView view;
   private final ControllerSession session;
   private final FeatureRange supportedLevels;
@@ -48,6 +51,24 @@ final class FeatureHandler {
                 .setName(FeatureLevels.FEATURE_NAME)
                 .setMinVersionLevel(level)
                 .setMaxVersionLevel(level));
+    // Java producers choose their protocol by this feature of Kafka's (KIP-890). It follows the
+    // level.
+    if (level >= FeatureLevels.TRANSACTIONS) {
+      response
+          .supportedFeatures()
+          .add(
+              new ApiVersionsResponseData.SupportedFeatureKey()
+                  .setName(TRANSACTION_FEATURE_NAME)
+                  .setMinVersion(TRANSACTION_VERSION)
+                  .setMaxVersion(TRANSACTION_VERSION));
+      response
+          .finalizedFeatures()
+          .add(
+              new ApiVersionsResponseData.FinalizedFeatureKey()
+                  .setName(TRANSACTION_FEATURE_NAME)
+                  .setMinVersionLevel(TRANSACTION_VERSION)
+                  .setMaxVersionLevel(TRANSACTION_VERSION));
+    }
   }
 
   void handleUpdate(UpdateFeaturesRequestData request, RequestContext context) {
@@ -56,7 +77,7 @@ final class FeatureHandler {
       context.sendResponse(
           createFailure(
               Errors.INVALID_REQUEST,
-              "The only feature is %s, and a request must name it once."
+              "The only feature that can be updated is %s, and a request must name it once."
                   .formatted(FeatureLevels.FEATURE_NAME)));
       return;
     }

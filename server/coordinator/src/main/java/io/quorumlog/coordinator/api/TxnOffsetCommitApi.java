@@ -163,7 +163,7 @@ public record TxnOffsetCommitApi(
     };
   }
 
-  /** A {@code groupError} other than NONE replaces the result of every partition. */
+  /** {@code groupError} becomes the result of the partitions that have no error of their own. */
   private void sendResponse(Commit commit, Errors groupError) {
     Errors error =
         groupError == Errors.INVALID_TXN_STATE
@@ -182,8 +182,8 @@ public record TxnOffsetCommitApi(
                     .topics()
                     .forEach(
                         topic ->
-                            topic
-                                .partitions()
+                            topic.partitions().stream()
+                                .filter(partition -> partition.errorCode() == Errors.NONE.code())
                                 .forEach(partition -> partition.setErrorCode(error.code())));
               }
               return commit.response();

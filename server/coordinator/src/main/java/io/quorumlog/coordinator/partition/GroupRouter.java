@@ -8,12 +8,15 @@ import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.coordinator.state.Membership;
 import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.coordinator.state.TransactionStore;
+import io.quorumlog.coordinator.transaction.TransactionStatistics;
 import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.SliceScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -212,6 +215,27 @@ public final class GroupRouter {
   public @Nullable CoordinatorShard getShard(int partitionIndex) {
     OffsetsPartition partition = partitionsByIndex.get(partitionIndex);
     return partition == null ? null : partition.getShard();
+  }
+
+  public TransactionStatistics collectTransactionStatistics() {
+    int idCount = 0;
+    int openCount = 0;
+    long nowNanos = environment.loop().getNanos();
+    long oldestStartNanos = nowNanos;
+    for (OffsetsPartition partition : partitionsByIndex.values()) {
+      CoordinatorShard shard = partition.getShard();
+      if (shard != null) {
+        TransactionStore store = shard.getStore().getTransactions();
+        idCount += store.getIdCount();
+        openCount += store.getStartNanosById().size();
+        oldestStartNanos =
+            Math.min(
+                oldestStartNanos,
+                store.getStartNanosById().values().stream().findFirst().orElse(nowNanos));
+      }
+    }
+    return new TransactionStatistics(
+        idCount, openCount, Duration.ofNanos(nowNanos - oldestStartNanos));
   }
 
   private void handleMetadataDelta(MetadataDelta delta) {

@@ -57,7 +57,10 @@ public final class TransactionStore {
     untimedIds.clear();
   }
 
-  /** Returns the start of each open transaction, as of the last {@link #recordStartTimes}. */
+  /**
+   * Returns the start of each open transaction, oldest first, as of the last {@link
+   * #recordStartTimes}.
+   */
   public Map<String, Long> getStartNanosById() {
     return Collections.unmodifiableMap(startNanosById);
   }

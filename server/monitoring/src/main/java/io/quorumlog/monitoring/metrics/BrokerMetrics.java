@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.transaction.TransactionStatistics;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.monitoring.http.LoopReader;
@@ -20,7 +21,8 @@ public final class BrokerMetrics {
       int connectionCount,
       boolean isQuorumReachable,
       boolean isDiskNearlyFull,
-      long walPosition) {}
+      long walPosition,
+      TransactionStatistics transactions) {}
 
   private BrokerMetrics() {}
 
@@ -35,7 +37,8 @@ public final class BrokerMetrics {
                     broker.getServer().getConnectionCount(),
                     broker.isQuorumReachable(),
                     broker.getLogStore().isDiskNearlyFull(),
-                    broker.getLogStore().getSyncedPosition()));
+                    broker.getLogStore().getSyncedPosition(),
+                    broker.getCoordinator().collectTransactionStatistics()));
     metrics.addGauge(
         "metadata_offset", ControllerMetrics.METADATA_OFFSET_HELP, state.image().getEndOffset());
     metrics.addGauge("broker_connections", "Open client connections.", state.connectionCount());
@@ -56,6 +59,18 @@ public final class BrokerMetrics {
         "This broker's replicas, by their state in the metadata.",
         MetricList.labelValues("state", countReplicas(state.image(), brokerId)));
 
+    metrics.addGauge(
+        "broker_transactional_ids",
+        "The transactional ids that this broker coordinates.",
+        state.transactions().idCount());
+    metrics.addGauge(
+        "broker_coordinated_transactions",
+        "Their transactions that are ongoing or wait for markers.",
+        state.transactions().openCount());
+    metrics.addGauge(
+        "broker_coordinated_transaction_max_age_seconds",
+        "The age of the oldest of those transactions, or 0.",
+        state.transactions().oldestOpenAge().toMillis() / 1e3);
     Map<Labels, DurationHistogram> durations = new HashMap<>();
     Map<Labels, Number> requestBytes = new HashMap<>();
     Map<Labels, Number> responseBytes = new HashMap<>();

@@ -52,7 +52,7 @@ class ConfigReportTest {
             "ignored  num.io.threads: ",
             "ignored  num.partitions: ",
             "ignored  delete.topic.enable: ",
-            "ignored  transaction.state.log.min.isr: there are no transactions",
+            "ignored  transaction.state.log.min.isr: transactions are stored with the groups",
             "refused  broker.id: use node.id",
             "refused  controller.quorum.bootstrap.servers: use controller.quorum.voters",
             "refused  listeners: it names the listener CONTROLLER",

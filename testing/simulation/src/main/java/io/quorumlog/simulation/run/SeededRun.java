@@ -20,6 +20,7 @@ import io.quorumlog.simulation.run.plan.RunPlan;
 import io.quorumlog.simulation.run.workload.BalancerWorkload;
 import io.quorumlog.simulation.run.workload.CleanupTopic;
 import io.quorumlog.simulation.run.workload.GroupMember;
+import io.quorumlog.simulation.run.workload.TransactionTopic;
 import io.quorumlog.simulation.run.workload.UpgradeWorkload;
 import io.quorumlog.simulation.run.workload.Workloads;
 import java.time.Duration;
@@ -81,11 +82,16 @@ final class SeededRun {
             : List.of();
     List<TopicPartition> balancedPartitions =
         runsBalancer ? BalancerWorkload.createTopic(cluster) : List.of();
+    TransactionTopic transactionTopic =
+        random.nextBoolean() ? new TransactionTopic(cluster, plan) : null;
     ReplicaInvariants.install(cluster);
     Workloads workloads = new Workloads(cluster, partitions, plan, profile);
     workloads.addWideTopicWriters(widePartitions);
     if (cleanupTopic != null) {
       workloads.addWorkloads(cleanupTopic.createWorkloads());
+    }
+    if (transactionTopic != null) {
+      workloads.addWorkloads(transactionTopic.createWorkloads());
     }
     if (runsBalancer) {
       workloads.addBalancerOperator(balancedPartitions);
@@ -159,6 +165,9 @@ final class SeededRun {
     partitions.forEach(
         new ProducerAgreement(cluster, /* hasRunAtLevel5= */ upgrades)::checkPartition);
 
+    if (transactionTopic != null) {
+      transactionTopic.checkTransactions();
+    }
     // Only leaders serve reads, so a follower's divergence shows only after a failover.
     LOG.info("Crashing the leader of {} to read from a follower", partitions.getFirst());
     cluster.waitUntilConverged();

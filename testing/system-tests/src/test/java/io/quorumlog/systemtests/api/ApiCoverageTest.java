@@ -52,7 +52,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ApiCoverageTest {
 
-  private static final Pattern ERROR_CODE = Pattern.compile("\\berrorCode=(-?[1-9]\\d*)");
+  private static final Pattern ERROR_CODE =
+      Pattern.compile("\\b(?:e|partitionE)rrorCode=(-?[1-9]\\d*)");
 
   private static SecuredCluster secured;
   private static Admin admin;
@@ -273,7 +274,11 @@ class ApiCoverageTest {
   /** Two rights on the cluster are always denied, because they replace rights on topics. */
   private static void allowEverythingExcept(List<Right> denied) throws Exception {
     replaceAcls(
-        Stream.of(ResourceType.TOPIC, ResourceType.GROUP, ResourceType.CLUSTER)
+        Stream.of(
+                ResourceType.TOPIC,
+                ResourceType.GROUP,
+                ResourceType.CLUSTER,
+                ResourceType.TRANSACTIONAL_ID)
             .map(type -> new Right(AclOperation.ALL, type))
             .toList(),
         Stream.concat(

@@ -23,7 +23,8 @@ import org.apache.kafka.common.utils.internals.SecurityUtils;
 record DocumentedApi(ApiKeys key, int minVersion, int maxVersion, List<Right> rights) {
   private static final Pattern TABLE_ROW =
       Pattern.compile("(?m)^\\| (\\w+) \\((\\d+)\\) \\| (\\d+)-(\\d+) \\|([^|]*)\\|");
-  private static final Pattern RIGHT = Pattern.compile("(\\w+) on (topic|group|cluster)");
+  private static final Pattern RIGHT =
+      Pattern.compile("(\\w+) on (topic|group|cluster|transactional id)");
 
   record Right(AclOperation operation, ResourceType resourceType) {
     AclBinding createAcl(AclPermissionType permission) {
@@ -53,7 +54,7 @@ record DocumentedApi(ApiKeys key, int minVersion, int maxVersion, List<Right> ri
                   right ->
                       new Right(
                           SecurityUtils.operation(right.group(1)),
-                          ResourceType.fromString(right.group(2))))
+                          ResourceType.fromString(right.group(2).replace(' ', '_'))))
               .toList();
       apis.add(
           new DocumentedApi(

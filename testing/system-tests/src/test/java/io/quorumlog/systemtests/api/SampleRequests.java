@@ -8,6 +8,7 @@ import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddRaftVoterRequestData;
 import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
@@ -18,6 +19,8 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -110,6 +113,21 @@ record SampleRequests(String name, Uuid topicId) {
       case DESCRIBE_GROUPS -> new DescribeGroupsRequestData().setGroups(List.of(name));
       case DELETE_GROUPS -> new DeleteGroupsRequestData().setGroupsNames(List.of(name));
       case INIT_PRODUCER_ID -> new InitProducerIdRequestData().setTransactionalId(null);
+      case ADD_PARTITIONS_TO_TXN ->
+          parseRequest(
+              apiKey,
+              0,
+              "{'v3AndBelowTransactionalId': NAME, 'v3AndBelowProducerId': 1, 'v3AndBelowProducerEpoch': 0, 'v3AndBelowTopics': [{'name': NAME, 'partitions': [0]}]}");
+      case ADD_OFFSETS_TO_TXN ->
+          new AddOffsetsToTxnRequestData().setTransactionalId(name).setGroupId(name);
+      case END_TXN -> new EndTxnRequestData().setTransactionalId(name);
+      case TXN_OFFSET_COMMIT ->
+          parseRequest(
+              apiKey,
+              0,
+              "{'transactionalId': NAME, 'groupId': NAME, 'producerId': 1, 'producerEpoch': 0, 'topics': [{'name': NAME, 'partitions': [{'partitionIndex': 0, 'committedOffset': 0, 'committedMetadata': ''}]}]}");
+      case DESCRIBE_TRANSACTIONS ->
+          new DescribeTransactionsRequestData().setTransactionalIds(List.of(name));
       case DELETE_TOPICS ->
           version < 6
               ? new DeleteTopicsRequestData()
@@ -246,6 +264,9 @@ record SampleRequests(String name, Uuid topicId) {
       case ALTER_REPLICA_LOG_DIRS -> Errors.LOG_DIR_NOT_FOUND;
       case SYNC_GROUP, HEARTBEAT, LEAVE_GROUP -> Errors.UNKNOWN_MEMBER_ID;
       case SASL_HANDSHAKE, SASL_AUTHENTICATE -> Errors.ILLEGAL_SASL_STATE;
+      case ADD_PARTITIONS_TO_TXN, ADD_OFFSETS_TO_TXN, END_TXN, TXN_OFFSET_COMMIT ->
+          Errors.INVALID_PRODUCER_ID_MAPPING;
+      case DESCRIBE_TRANSACTIONS -> Errors.TRANSACTIONAL_ID_NOT_FOUND;
       case ELECT_LEADERS -> Errors.ELECTION_NOT_NEEDED;
       case UNREGISTER_BROKER -> Errors.BROKER_ID_NOT_REGISTERED;
       case UPDATE_FEATURES -> Errors.INVALID_UPDATE_VERSION;

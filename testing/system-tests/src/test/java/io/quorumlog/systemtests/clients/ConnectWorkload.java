@@ -35,24 +35,12 @@ final class ConnectWorkload implements Workload {
     restAddress = "http://127.0.0.1:" + FreePorts.findBasePort(1);
     Clients.createTopic(cluster, NumberConnectors.TOPIC, Topics.PARTITION_COUNT);
     configFile =
-        Files.writeString(
-            directory.resolve("worker.properties"),
-            """
-        bootstrap.servers=%s
-        listeners=%s
-        group.id=connect
-        config.storage.topic=connect-configs
-        offset.storage.topic=connect-offsets
-        status.storage.topic=connect-statuses
-        key.converter=org.apache.kafka.connect.storage.StringConverter
-        value.converter=org.apache.kafka.connect.storage.StringConverter
-        offset.flush.interval.ms=500
-        scheduled.rebalance.max.delay.ms=0
-        plugin.discovery=service_load
-        producer.enable.idempotence=true
-        """
-                .formatted(cluster.getBootstrapServers(), restAddress));
-    worker = startWorker();
+        writeConfig(
+            cluster.getBootstrapServers(),
+            restAddress,
+            directory,
+            "producer.enable.idempotence=true");
+    worker = startWorker(configFile);
   }
 
   /** The source connector generates the records. */
@@ -62,9 +50,13 @@ final class ConnectWorkload implements Workload {
   @Override
   public void waitForProgress() throws Exception {
     if (!hasConnectors) {
-      createConnector("source", NumberConnectors.Source.class, "");
+      createConnector(worker, restAddress, "source", NumberConnectors.Source.class, "");
       createConnector(
-          "sink", NumberConnectors.Sink.class, ", \"topics\": \"" + NumberConnectors.TOPIC + "\"");
+          worker,
+          restAddress,
+          "sink",
+          NumberConnectors.Sink.class,
+          ", \"topics\": \"" + NumberConnectors.TOPIC + "\"");
       hasConnectors = true;
     }
     waitForNumber(
@@ -77,7 +69,7 @@ final class ConnectWorkload implements Workload {
     worker.stop();
     List<Delivery> firstDeliveries = worker.getDeliveries();
     int firstRecordCount = Topics.readLog(cluster, NumberConnectors.TOPIC).size();
-    worker = startWorker();
+    worker = startWorker(configFile);
     waitForNumber(firstRecordCount + 2 * Topics.PARTITION_COUNT, collectNumbers(firstDeliveries));
     worker.stop();
 
@@ -96,7 +88,38 @@ final class ConnectWorkload implements Workload {
     worker.close();
   }
 
-  private ClientProcess startWorker() throws IOException {
+  /** Starts a worker that runs only the source, with exactly-once support. */
+  static ClientProcess startExactlyOnceSource(String servers, Path directory) throws Exception {
+    String restAddress = "http://127.0.0.1:" + FreePorts.findBasePort(1);
+    ClientProcess worker =
+        startWorker(
+            writeConfig(servers, restAddress, directory, "exactly.once.source.support=enabled"));
+    createConnector(worker, restAddress, "source", NumberConnectors.Source.class, "");
+    return worker;
+  }
+
+  private static Path writeConfig(
+      String servers, String restAddress, Path directory, String extraLine) throws IOException {
+    return Files.writeString(
+        directory.resolve("worker.properties"),
+        """
+        bootstrap.servers=%s
+        listeners=%s
+        group.id=connect
+        config.storage.topic=connect-configs
+        offset.storage.topic=connect-offsets
+        status.storage.topic=connect-statuses
+        key.converter=org.apache.kafka.connect.storage.StringConverter
+        value.converter=org.apache.kafka.connect.storage.StringConverter
+        offset.flush.interval.ms=500
+        scheduled.rebalance.max.delay.ms=0
+        plugin.discovery=service_load
+        %s
+        """
+            .formatted(servers, restAddress, extraLine));
+  }
+
+  private static ClientProcess startWorker(Path configFile) throws IOException {
     return new ClientProcess(
             Driver.createJavaCommand(
                 "org.apache.kafka.connect.cli.ConnectDistributed", configFile.toString()))
@@ -113,7 +136,9 @@ final class ConnectWorkload implements Workload {
         });
   }
 
-  private void createConnector(String name, Class<?> type, String extraFields) throws Exception {
+  private static void createConnector(
+      ClientProcess worker, String restAddress, String name, Class<?> type, String extraFields)
+      throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(restAddress + "/connectors/" + name + "/config"))
             .header("Content-Type", "application/json")

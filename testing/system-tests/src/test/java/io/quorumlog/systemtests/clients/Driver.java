@@ -64,6 +64,12 @@ enum Driver {
         });
   }
 
+  /** Copies {@code topic} exactly once to the topic that has the name of its {@code group.id}. */
+  ClientProcess startCopier(String servers, String topic, List<String> settings)
+      throws IOException {
+    return new ClientProcess(createCommand("copy", servers, topic, settings));
+  }
+
   /** The consumer's group has the name of the topic. */
   ClientProcess startConsumer(String servers, String topic, List<String> settings)
       throws IOException {

@@ -128,20 +128,6 @@ class GroupProtocolTest extends SharedClusterTest {
     assertThat(deliveries).containsExactlyInAnyOrderElementsOf(Topics.readLog(cluster, topic));
   }
 
-  @ParameterizedTest
-  @CsvSource({"JAVA_4", "JAVA_3", "JAVA_2", "CONFLUENT_KAFKA"})
-  void transactionalProducerFailsAtOnceWithTheReason(Driver driver) throws Exception {
-    driver.skipTestUnlessAvailable();
-    try (ClientProcess producer =
-        driver.startProducer(
-            cluster.getBootstrapServers(), "unused", List.of("transactional.id=transfers"))) {
-      assertThat(producer.waitForExit()).isNotZero();
-      assertThat(producer.getLog())
-          .contains("does not support transactions")
-          .doesNotContainIgnoringCase("timeout");
-    }
-  }
-
   private static boolean isShared(Collection<ClientProcess> members) {
     return members.stream().noneMatch(member -> member.getOwnedPartitions().isEmpty())
         && members.stream().mapToInt(member -> member.getOwnedPartitions().size()).sum()

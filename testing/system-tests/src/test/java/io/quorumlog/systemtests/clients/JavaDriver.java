@@ -6,13 +6,17 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -35,6 +39,8 @@ public final class JavaDriver {
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     if (arguments[0].equals("produce")) {
       produceRecords(arguments[1], settings, input);
+    } else if (arguments[0].equals("copy")) {
+      copyRecords(arguments[1], settings);
     } else {
       consumeRecords(arguments[1], settings, input);
     }
@@ -45,9 +51,7 @@ public final class JavaDriver {
     AtomicReference<Exception> failure = new AtomicReference<>();
     try (var producer =
         new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-      if (settings.containsKey("transactional.id")) {
-        producer.initTransactions();
-      }
+
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         String[] fields = line.split("\t", 2);
         var _ =
@@ -77,6 +81,47 @@ public final class JavaDriver {
         for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(100))) {
           printRecord(record.partition(), record.offset(), record.value());
         }
+      }
+    }
+  }
+
+  /** Any exception ends the process, whose next instance continues from the committed offsets. */
+  private static void copyRecords(String topic, Properties settings) {
+    settings.putAll(
+        Map.of(
+            "auto.offset.reset",
+            "earliest",
+            "enable.auto.commit",
+            "false",
+            "isolation.level",
+            "read_committed",
+            "session.timeout.ms",
+            "6000",
+            "heartbeat.interval.ms",
+            "500",
+            "transaction.timeout.ms",
+            "10000"));
+    var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    var consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    producer.initTransactions();
+    consumer.subscribe(List.of(topic));
+    while (true) {
+      ConsumerRecords<String, String> records = consumer.poll(Duration.ofMillis(100));
+      if (!records.isEmpty()) {
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        producer.beginTransaction();
+        for (ConsumerRecord<String, String> record : records) {
+          var _ =
+              producer.send(
+                  new ProducerRecord<>(
+                      settings.getProperty("group.id"), record.key(), record.value()));
+          offsets.put(
+              new TopicPartition(topic, record.partition()),
+              new OffsetAndMetadata(record.offset() + 1));
+        }
+        producer.sendOffsetsToTransaction(offsets, consumer.groupMetadata());
+        producer.commitTransaction();
       }
     }
   }

@@ -20,12 +20,19 @@ final class Topics {
 
   private Topics() {}
 
-  /** Returns every record of {@code topic}, in offset order within each partition. */
+  /** Returns every committed record of {@code topic}, in offset order within each partition. */
   static List<Delivery> readLog(TemporaryCluster cluster, String topic) throws Exception {
     List<Delivery> log = new ArrayList<>();
     try (var consumer =
         Clients.createConsumer(
-            cluster, Map.of("auto.offset.reset", "earliest", "fetch.max.wait.ms", 10))) {
+            cluster,
+            Map.of(
+                "auto.offset.reset",
+                "earliest",
+                "fetch.max.wait.ms",
+                10,
+                "isolation.level",
+                "read_committed"))) {
       List<TopicPartition> partitions =
           IntStream.range(0, PARTITION_COUNT)
               .mapToObj(index -> new TopicPartition(topic, index))

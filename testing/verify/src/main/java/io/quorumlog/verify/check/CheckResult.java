@@ -34,6 +34,10 @@ public record CheckResult(
         ReadCheck.check(history, logs),
         CommittedOffsetCheck.check(history),
         RecoveryCheck.check(history));
+    if (!history.listEvents(Event.PipelineStart.class).isEmpty()
+        || !history.listEvents(Event.PipelineFailure.class).isEmpty()) {
+      results.add(TransactionCheck.check(history));
+    }
     if (!history.listEvents(Event.Operation.class).isEmpty()) {
       results.add(OperationCheck.check(history));
     }

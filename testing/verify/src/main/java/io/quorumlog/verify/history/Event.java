@@ -2,6 +2,7 @@ package io.quorumlog.verify.history;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.quorumlog.harness.check.TransactionLedger;
 import java.util.List;
 
 /**
@@ -127,6 +128,21 @@ public sealed interface Event {
   record Operation(
       String name, long startMicros, long endMicros, boolean completed, List<String> errors)
       implements Event {}
+
+  /** A new instance of an exactly-once pipeline. */
+  record PipelineStart(TransactionLedger.Start start) implements Event {}
+
+  /** A pipeline's transaction, as its producer saw it. */
+  record TransactionEnd(TransactionLedger.Transaction transaction) implements Event {}
+
+  /** The exception that ended an instance of a pipeline. */
+  record PipelineFailure(long endMicros, String pipeline, String error) implements Event {}
+
+  /** A record of the pipelines' topic that the {@code read_committed} consumer received. */
+  record CommittedDelivery(int partition, String value) implements Event {}
+
+  /** The pipelines' topic and offsets after the faults ended. */
+  record FinalTransactions(TransactionLedger.FinalState state) implements Event {}
 
   /** A node's process ended although no fault stopped it. */
   record UnexpectedExit(long endMicros, int nodeId) implements Event {}

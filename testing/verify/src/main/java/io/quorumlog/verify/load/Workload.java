@@ -33,6 +33,7 @@ public final class Workload {
   private final List<DirectMetadataClient> metadataClients = new ArrayList<>();
   private final String group;
   private final StockClients stockClients;
+  private final TransactionalClients transactionalClients;
   private final AtomicInteger markerCount = new AtomicInteger();
   private final List<Future<?>> markerCreations = Collections.synchronizedList(new ArrayList<>());
 
@@ -74,6 +75,7 @@ public final class Workload {
     context.threads.startClient(() -> {}, MARKER_INTERVAL, this::requestMetadataChange);
     stockClients = new StockClients(context, group);
     stockClients.startClients(paddingBytes);
+    transactionalClients = new TransactionalClients(context, admin);
   }
 
   public List<TopicPartition> listPartitions() {
@@ -125,6 +127,7 @@ public final class Workload {
           new DirectMetadataClient(context, brokerId).readMetadata(connection);
         }
       }
+      transactionalClients.readFinalState();
       context.history.addEvent(new FinalPhase(startMicros, List.of(group)));
     } catch (IOException | KafkaException e) {
       LOG.warn("Cannot read the final state", e);
