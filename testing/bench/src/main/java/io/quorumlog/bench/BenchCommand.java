@@ -28,7 +28,8 @@ import picocli.CommandLine.Spec;
       InjectCommand.class,
       KafkaCommand.class,
       MergeCommand.class,
-      StressCommand.class
+      StressCommand.class,
+      TransactionsCommand.class
     },
     description =
         "Measures latency, CPU per record and failover under an open-loop load, and checks every record.")

@@ -57,7 +57,7 @@ public final class ArrivalSchedule {
   }
 
   /** Returns the time until the next record, which is unbounded while the rate is 0. */
-  long getDelayNanos(long nowNanos) {
+  public long getDelayNanos(long nowNanos) {
     return isStarted ? nextNanos - nowNanos : Long.MAX_VALUE;
   }
 }
