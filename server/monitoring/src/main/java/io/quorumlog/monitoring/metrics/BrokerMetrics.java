@@ -67,10 +67,10 @@ public final class BrokerMetrics {
         "broker_coordinated_transactions",
         "Their transactions that are ongoing or wait for markers.",
         state.transactions().openCount());
-    metrics.addGauge(
+    metrics.addGauges(
         "broker_coordinated_transaction_max_age_seconds",
         "The age of the oldest of those transactions, or 0.",
-        state.transactions().oldestOpenAge().toMillis() / 1e3);
+        Map.of(Labels.EMPTY, state.transactions().oldestOpenAge().toMillis() / 1e3));
     Map<Labels, DurationHistogram> durations = new HashMap<>();
     Map<Labels, Number> requestBytes = new HashMap<>();
     Map<Labels, Number> responseBytes = new HashMap<>();

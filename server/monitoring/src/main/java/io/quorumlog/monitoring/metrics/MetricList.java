@@ -40,7 +40,7 @@ public final class MetricList {
     others.forEach(snapshots::add);
   }
 
-  void addGauge(String name, String help, double value) {
+  void addGauge(String name, String help, long value) {
     addGauges(name, help, Map.of(Labels.EMPTY, value));
   }
 
