@@ -33,14 +33,17 @@ final class CommitBoundRecorder {
   CommitBoundRecorder(ControllerContext context, DecisionPipeline pipeline) {
     this.context = context;
     this.pipeline = pipeline;
-    probeLeaders(context.committed().getImage(), context.tracker().getLedPartitionsWithElr());
+    probeLeaders(context.committed().getImage(), context.tracker().getSuspendedPartitions());
   }
 
   /** Follows the committed image. */
   void handleDelta(MetadataDelta delta) {
+if (context.tracker().getSuspendedPartitions().isEmpty()) {
+return;
+}
     ClusterImage image = delta.image();
     Set<PartitionId> partitionIds = listAffectedPartitions(delta);
-    partitionIds.retainAll(context.tracker().getLedPartitionsWithElr());
+    partitionIds.retainAll(context.tracker().getSuspendedPartitions());
     // The high watermark of a new leader is not current, so it bounds nothing.
     partitionIds.removeIf(
         partitionId ->
@@ -50,14 +53,12 @@ final class CommitBoundRecorder {
     probeLeaders(image, partitionIds);
   }
 
-  /** Each of {@code candidateIds} must have a leader and an ELR in {@code image}. */
+  /** Each of {@code candidateIds} must be suspended in {@code image}. */
   private void probeLeaders(ClusterImage image, Set<PartitionId> candidateIds) {
     Map<Integer, List<PartitionId>> partitionsByLeaderId = new TreeMap<>();
     for (PartitionId partitionId : candidateIds) {
-      TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
-      PartitionState state = topic.getPartition(partitionId.partitionIndex());
-      if (Integer.bitCount(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state)
-          && image.getRecoveryStates().getState(partitionId).commitBound() == null) {
+      PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
+      if (image.getRecoveryStates().getState(partitionId).commitBound() == null) {
         partitionsByLeaderId
             .computeIfAbsent(state.leaderId(), _ -> new ArrayList<>())
             .add(partitionId);
@@ -72,7 +73,7 @@ final class CommitBoundRecorder {
     Set<PartitionId> partitionIds = new LinkedHashSet<>(delta.changedPartitions());
     if (!delta.reconfiguredTopicIds().isEmpty()) {
       Set<UUID> topicIds = Set.copyOf(delta.reconfiguredTopicIds());
-      for (PartitionId partitionId : context.tracker().getLedPartitionsWithElr()) {
+      for (PartitionId partitionId : context.tracker().getSuspendedPartitions()) {
         if (topicIds.contains(partitionId.topicId())) {
           partitionIds.add(partitionId);
         }
@@ -125,7 +126,7 @@ final class CommitBoundRecorder {
 
   private void repeatProbe(List<PartitionId> partitionIds) {
     Set<PartitionId> candidateIds = new LinkedHashSet<>(partitionIds);
-    candidateIds.retainAll(context.tracker().getLedPartitionsWithElr());
+    candidateIds.retainAll(context.tracker().getSuspendedPartitions());
     probeLeaders(context.committed().getImage(), candidateIds);
   }
 

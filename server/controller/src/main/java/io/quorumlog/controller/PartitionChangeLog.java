@@ -19,23 +19,16 @@ import org.slf4j.LoggerFactory;
 final class PartitionChangeLog {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionChangeLog.class);
 
-  private PartitionChangeLog() {}
+  private int leaderEpochCount;
+private int leaderCount;
+private int shrinkCount;
+private int expansionCount;
+
+private PartitionChangeLog() {}
 
   static void logChanges(ChangeCause cause, MetadataDelta delta) {
-    int leaderEpochCount = 0;
-    int leaderCount = 0;
-    int shrinkCount = 0;
-    int expansionCount = 0;
-    for (PartitionId partitionId : delta.changedPartitions()) {
-      PartitionState previous = delta.previousImage().getPartition(partitionId);
-      PartitionState current = delta.image().getPartition(partitionId);
-      if (previous != null && current != null) {
-        leaderEpochCount += current.leaderEpoch() != previous.leaderEpoch() ? 1 : 0;
-        leaderCount += current.leaderId() != previous.leaderId() ? 1 : 0;
-        shrinkCount += hasIsrMemberOutside(previous, current) ? 1 : 0;
-        expansionCount += hasIsrMemberOutside(current, previous) ? 1 : 0;
-      }
-    }
+    var counts = new PartitionChangeLog();
+    delta.visitChangedPartitions((_, _, previous, current) -> counts.countChange(previous, current));
     List<Integer> fencedIds = new ArrayList<>();
     for (int brokerId : delta.changedBrokerIds()) {
       if (isUnfenced(delta.previousImage().getBroker(brokerId))
@@ -43,16 +36,22 @@ final class PartitionChangeLog {
         fencedIds.add(brokerId);
       }
     }
-    if (leaderEpochCount + shrinkCount + expansionCount > 0 || !fencedIds.isEmpty()) {
+    if (counts.leaderEpochCount + counts.shrinkCount + counts.expansionCount > 0 || !fencedIds.isEmpty()) {
       LOG.info(
           NodeEvent.PARTITIONS_CHANGED.getMarker(),
           "cause={} leader_epochs={} leaders={} isr_shrinks={} isr_expansions={} fenced={}",
           cause,
-          leaderEpochCount,
-          leaderCount,
-          shrinkCount,
-          expansionCount,
+          counts.leaderEpochCount, counts.leaderCount, counts.shrinkCount, counts.expansionCount,
           fencedIds);
+    }
+  }
+
+  private void countChange(@Nullable PartitionState previous, PartitionState current) {
+    if (previous != null) {
+        leaderEpochCount += current.leaderEpoch() != previous.leaderEpoch() ? 1 : 0;
+        leaderCount += current.leaderId() != previous.leaderId() ? 1 : 0;
+        shrinkCount += hasIsrMemberOutside(previous, current) ? 1 : 0;
+        expansionCount += hasIsrMemberOutside(current, previous) ? 1 : 0;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.quorumlog.metadata;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.quorumlog.common.PartitionId;
 import java.util.List;
 import java.util.UUID;
@@ -21,6 +23,29 @@ public record MetadataDelta(
     List<PartitionId> changedPartitions,
     List<UUID> reconfiguredTopicIds,
     List<UUID> deletedTopicIds) {
+  /** Receives a changed partition. {@code previous} is null if it was created. */
+  public interface PartitionVisitor {
+    void visitPartition(PartitionId partitionId, TopicImage topic, @Nullable PartitionState previous, PartitionState current);
+  }
+
+  /** Visits {@link #changedPartitions}. Those of a topic are adjacent, and share its lookups. */
+  public void visitChangedPartitions(PartitionVisitor visitor) {
+    TopicImage topic = null;
+    TopicImage previousTopic = null;
+    for (PartitionId partitionId : changedPartitions) {
+      if (topic == null || !topic.getId().equals(partitionId.topicId())) {
+        topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
+        previousTopic = previousImage.getTopic(partitionId.topicId());
+      }
+      int index = partitionId.partitionIndex();
+      visitor.visitPartition(
+          partitionId,
+          topic,
+          previousTopic != null && index < previousTopic.getPartitionCount() ? previousTopic.getPartition(index) : null,
+          topic.getPartition(index));
+    }
+  }
+
   /** Returns whether an active broker was fenced or removed, or began to shut down. */
   public boolean deactivatesBroker() {
     for (int brokerId : changedBrokerIds) {

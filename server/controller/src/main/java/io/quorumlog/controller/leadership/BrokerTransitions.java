@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
@@ -134,16 +135,20 @@ public final class BrokerTransitions {
     return buildRecords(() -> {});
   }
 
-  /** Like {@link #buildRecords()}, and runs {@code progressListener} after each partition. */
+  /** Like {@link #buildRecords()}, and runs {@code progressListener} before each topic. */
   public List<MetadataRecord> buildRecords(Runnable progressListener) {
     IntSet visitedBrokerIds = new IntOpenHashSet();
+TopicImage topic = null;
     for (int brokerId : partitionsByChangedBrokerId.keySet()) {
       for (PartitionId partitionId : partitionsByChangedBrokerId.get(brokerId)) {
-        PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
+        if (topic == null || !topic.getId().equals(partitionId.topicId())) {
+          topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
+          progressListener.run();
+        }
+        PartitionState state = topic.getPartition(partitionId.partitionIndex());
         if (computeMask(state, visitedBrokerIds) == 0) {
           updatePartition(partitionId, state);
         }
-        progressListener.run();
       }
       visitedBrokerIds.add(brokerId);
     }

@@ -18,8 +18,6 @@ import java.util.TreeMap;
 final class FailbackCandidates {
   private final Map<Integer, SequencedMap<PartitionId, LastChange>> candidatesByBrokerId =
       new TreeMap<>();
-  private final Map<PartitionId, Integer> preferredIdsByCandidate = new HashMap<>();
-  private final Map<PartitionId, int[]> laggingIdsByPartition = new HashMap<>();
   private final Int2IntOpenHashMap laggingCounts = new Int2IntOpenHashMap();
 
   /**
@@ -36,40 +34,37 @@ final class FailbackCandidates {
   }
 
   void addPartition(PartitionId partitionId, PartitionState state, LastChange lastChange) {
-    int preferredId = state.replicas()[0];
-    if (state.leaderId() != preferredId && state.isInSync(preferredId)) {
-      preferredIdsByCandidate.put(partitionId, preferredId);
+    if (isCandidate(state)) {
       candidatesByBrokerId
-          .computeIfAbsent(preferredId, _ -> new LinkedHashMap<>())
+          .computeIfAbsent(state.replicas()[0], _ -> new LinkedHashMap<>())
           .put(partitionId, lastChange);
     }
-    int expectedMask = state.isrMask() | state.getAddedMask();
-    if (Integer.bitCount(expectedMask) < state.replicas().length) {
-      int[] laggingIds = state.selectReplicas(state.computeMask(state.replicas()) & ~expectedMask);
-      laggingIdsByPartition.put(partitionId, laggingIds);
-      changeLaggingCounts(laggingIds, 1);
-    }
+    changeLaggingCounts(state, 1);
   }
 
-  void removePartition(PartitionId partitionId) {
-    Integer preferredId = preferredIdsByCandidate.remove(partitionId);
-    if (preferredId != null) {
+  /** {@code state} is the one with which the partition was added. */
+  void removePartition(PartitionId partitionId, PartitionState state) {
+    if (isCandidate(state)) {
       candidatesByBrokerId.computeIfPresent(
-          preferredId,
+          state.replicas()[0],
           (_, candidates) -> {
             candidates.remove(partitionId);
             return candidates.isEmpty() ? null : candidates;
           });
     }
-    int[] laggingIds = laggingIdsByPartition.remove(partitionId);
-    if (laggingIds != null) {
-      changeLaggingCounts(laggingIds, -1);
-    }
+    changeLaggingCounts(state, -1);
   }
 
-  private void changeLaggingCounts(int[] brokerIds, int change) {
-    for (int brokerId : brokerIds) {
-      laggingCounts.addTo(brokerId, change);
+  private static boolean isCandidate(PartitionState state) {
+    return state.leaderId() != state.replicas()[0] && (state.isrMask() & 1) != 0;
+  }
+
+  private void changeLaggingCounts(PartitionState state, int change) {
+    int expectedMask = state.isrMask() | state.getAddedMask();
+    for (int index = 0; index < state.replicas().length; index++) {
+      if ((expectedMask & (1 << index)) == 0) {
+        laggingCounts.addTo(state.replicas()[index], change);
+      }
     }
   }
 }

@@ -16,7 +16,7 @@ import java.util.UUID;
 
 /**
  * Follows the committed image and keeps the partitions that need the controller's attention, so
- * that no periodic task and no takeover scans all partitions. Standbys keep it current too.
+ * that no periodic task and no takeover scans all partitions. Standbys keep it current too. A partition that merely lacks a follower takes no memory, because the loss of a rack affects all.
  */
 public final class PartitionTracker {
   /** The last change of a partition. The maps of these are ordered by it, oldest first. */
@@ -24,7 +24,7 @@ public final class PartitionTracker {
 
   private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
   private final Set<PartitionId> leaderlessPartitions = new LinkedHashSet<>();
-  private final Set<PartitionId> ledPartitionsWithElr = new LinkedHashSet<>();
+  private final Set<PartitionId> suspendedPartitions = new LinkedHashSet<>();
   private final FailbackCandidates failbackCandidates = new FailbackCandidates();
   private final Map<PartitionId, LastChange> completableReassignments = new LinkedHashMap<>();
 
@@ -32,34 +32,28 @@ public final class PartitionTracker {
     for (UUID topicId : delta.deletedTopicIds()) {
       TopicImage topic = Objects.requireNonNull(delta.previousImage().getTopic(topicId));
       for (int partitionIndex = 0; partitionIndex < topic.getPartitionCount(); partitionIndex++) {
-        removePartition(
-            new PartitionId(topicId, partitionIndex), topic.getLeaderId(partitionIndex));
+        removePartition(new PartitionId(topicId, partitionIndex), topic.getPartition(partitionIndex));
       }
     }
-    TopicImage changedTopic = null;
-    TopicImage previousTopic = null;
-    for (PartitionId partitionId : delta.changedPartitions()) {
-      // The partitions of a topic are adjacent, so they share the lookups.
-      if (changedTopic == null || !changedTopic.getId().equals(partitionId.topicId())) {
-        changedTopic = Objects.requireNonNull(delta.image().getTopic(partitionId.topicId()));
-        previousTopic = delta.previousImage().getTopic(partitionId.topicId());
-      }
-      if (previousTopic != null
-          && partitionId.partitionIndex() < previousTopic.getPartitionCount()) {
-        removePartition(partitionId, previousTopic.getLeaderId(partitionId.partitionIndex()));
-      }
-      PartitionState state = changedTopic.getPartition(partitionId.partitionIndex());
-      var lastChange =
-          new LastChange(state.partitionEpoch(), delta.image().getEndOffset(), nowNanos);
-      addPartition(partitionId, state, lastChange);
-      if (state.reassignment() != null) {
-        trackReassignment(delta.image(), partitionId, nowNanos);
-      }
-    }
+    long endOffset = delta.image().getEndOffset();
+    delta.visitChangedPartitions(
+        (partitionId, topic, previous, state) -> {
+          if (previous != null) {
+            removePartition(partitionId, previous);
+          }
+          addPartition(partitionId, topic, state, new LastChange(state.partitionEpoch(), endOffset, nowNanos));
+          if (state.reassignment() != null) {
+            trackReassignment(delta.image(), partitionId, nowNanos);
+          }
+        });
     for (UUID topicId : delta.reconfiguredTopicIds()) {
-      for (int partitionIndex :
-          Objects.requireNonNull(delta.image().getTopic(topicId)).listReassigningPartitions()) {
+      TopicImage topic = Objects.requireNonNull(delta.image().getTopic(topicId));
+      for (int partitionIndex : topic.listReassigningPartitions()) {
         trackReassignment(delta.image(), new PartitionId(topicId, partitionIndex), nowNanos);
+      }
+      if (topic.getConfig().minInSyncReplicas()
+          != Objects.requireNonNull(delta.previousImage().getTopic(topicId)).getConfig().minInSyncReplicas()) {
+        trackMinIsr(topic);
       }
     }
   }
@@ -72,8 +66,9 @@ public final class PartitionTracker {
     return Collections.unmodifiableSet(leaderlessPartitions);
   }
 
-  public Set<PartitionId> getLedPartitionsWithElr() {
-    return Collections.unmodifiableSet(ledPartitionsWithElr);
+  /** Returns the partitions that have a leader and an ELR, and are below their min ISR. */
+public Set<PartitionId> getSuspendedPartitions() {
+return Collections.unmodifiableSet(suspendedPartitions);
   }
 
   FailbackCandidates getFailbackCandidates() {
@@ -95,26 +90,48 @@ public final class PartitionTracker {
     }
   }
 
-  private void addPartition(PartitionId partitionId, PartitionState state, LastChange lastChange) {
+  private void trackMinIsr(TopicImage topic) {
+    for (int index = 0; index < topic.getPartitionCount(); index++) {
+      var partitionId = new PartitionId(topic.getId(), index);
+      if (isSuspended(topic, topic.getPartition(index))) {
+        suspendedPartitions.add(partitionId);
+      } else {
+        suspendedPartitions.remove(partitionId);
+      }
+    }
+  }
+
+  private static boolean isSuspended(TopicImage topic, PartitionState state) {
+    return state.leaderId() != PartitionState.NO_LEADER
+        && state.elrMask() != 0
+        && Integer.bitCount(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state);
+  }
+
+  private void addPartition(PartitionId partitionId, TopicImage topic, PartitionState state, LastChange lastChange) {
     if (state.leaderId() == PartitionState.NO_LEADER) {
       leaderlessPartitions.add(partitionId);
       return;
     }
     leaderCounts.addTo(state.leaderId(), 1);
-    if (state.elrMask() != 0) {
-      ledPartitionsWithElr.add(partitionId);
+    if (isSuspended(topic, state)) {
+      suspendedPartitions.add(partitionId);
     }
     failbackCandidates.addPartition(partitionId, state, lastChange);
   }
 
-  private void removePartition(PartitionId partitionId, int leaderId) {
-    if (leaderId == PartitionState.NO_LEADER) {
+  /** {@code state} is the one with which the partition was added. */
+  private void removePartition(PartitionId partitionId, PartitionState state) {
+    if (state.leaderId() == PartitionState.NO_LEADER) {
       leaderlessPartitions.remove(partitionId);
       return;
     }
-    leaderCounts.addTo(leaderId, -1);
-    ledPartitionsWithElr.remove(partitionId);
-    failbackCandidates.removePartition(partitionId);
-    completableReassignments.remove(partitionId);
+    leaderCounts.addTo(state.leaderId(), -1);
+    if (state.elrMask() != 0) {
+      suspendedPartitions.remove(partitionId);
+    }
+    failbackCandidates.removePartition(partitionId, state);
+    if (state.reassignment() != null) {
+      completableReassignments.remove(partitionId);
+    }
   }
 }
