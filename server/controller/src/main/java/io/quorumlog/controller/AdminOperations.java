@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
@@ -29,7 +30,10 @@ public interface AdminOperations {
    */
   List<MetadataRecord> planInternalTopics(ClusterImage image);
 
-  /** Follows the committed image, also on a standby. */
+  /** Called when this controller becomes active, with the counters of the committed image. */
+void handleActivation(PlacementLoad committedLoad);
+
+/** Follows the committed image, also on a standby. */
   void applyDelta(MetadataDelta delta, long nowNanos);
 
   /**

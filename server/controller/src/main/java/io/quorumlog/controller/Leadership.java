@@ -55,7 +55,8 @@ final class Leadership {
         new DecisionPipeline(
             context.voter(), leaderEpoch, context.committed(), context.liveness()::recordProgress);
     this.isrProposals = new IsrProposalQueue(pipeline, context.tracker());
-    this.originFilter = new OriginFilter(leaderEpoch);
+    context.adminOperations().handleActivation(context.tracker().getPlacementLoad());
+this.originFilter = new OriginFilter(leaderEpoch);
     this.queries = new QuorumQueries(context, pipeline);
     this.recovery = new PartitionRecovery(context, pipeline);
     this.commitBounds = new CommitBoundRecorder(context, pipeline);

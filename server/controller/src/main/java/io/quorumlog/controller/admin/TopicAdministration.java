@@ -1,5 +1,6 @@
 package io.quorumlog.controller.admin;
 
+import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
@@ -175,7 +176,12 @@ public final class TopicAdministration implements AdminOperations {
   }
 
   @Override
-  public void applyDelta(MetadataDelta delta, long nowNanos) {
+public void handleActivation(PlacementLoad committedLoad) {
+placer.replaceLoad(committedLoad);
+}
+
+@Override
+public void applyDelta(MetadataDelta delta, long nowNanos) {
     repair.applyDelta(delta, nowNanos);
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
@@ -25,20 +26,23 @@ public final class PartitionTracker {
   private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
   private final Set<PartitionId> leaderlessPartitions = new LinkedHashSet<>();
   private final Set<PartitionId> suspendedPartitions = new LinkedHashSet<>();
-  private final FailbackCandidates failbackCandidates = new FailbackCandidates();
+  private final PlacementLoad placementLoad = new PlacementLoad();
+private final FailbackCandidates failbackCandidates = new FailbackCandidates();
   private final Map<PartitionId, LastChange> completableReassignments = new LinkedHashMap<>();
 
   public void applyDelta(MetadataDelta delta, long nowNanos) {
     for (UUID topicId : delta.deletedTopicIds()) {
       TopicImage topic = Objects.requireNonNull(delta.previousImage().getTopic(topicId));
-      for (int partitionIndex = 0; partitionIndex < topic.getPartitionCount(); partitionIndex++) {
+      placementLoad.countTopic(topic, -1);
+for (int partitionIndex = 0; partitionIndex < topic.getPartitionCount(); partitionIndex++) {
         removePartition(new PartitionId(topicId, partitionIndex), topic.getPartition(partitionIndex));
       }
     }
     long endOffset = delta.image().getEndOffset();
     delta.visitChangedPartitions(
         (partitionId, topic, previous, state) -> {
-          if (previous != null) {
+          placementLoad.applyChange(previous, state);
+if (previous != null) {
             removePartition(partitionId, previous);
           }
           addPartition(partitionId, topic, state, new LastChange(state.partitionEpoch(), endOffset, nowNanos));
@@ -58,7 +62,11 @@ public final class PartitionTracker {
     }
   }
 
-  public int getLeaderCount(int brokerId) {
+  public PlacementLoad getPlacementLoad() {
+return placementLoad;
+}
+
+public int getLeaderCount(int brokerId) {
     return leaderCounts.get(brokerId);
   }
 

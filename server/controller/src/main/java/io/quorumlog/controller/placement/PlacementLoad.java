@@ -1,5 +1,8 @@
 package io.quorumlog.controller.placement;
 
+import io.quorumlog.metadata.PartitionState;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import io.quorumlog.metadata.TopicImage;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -13,7 +16,7 @@ import java.util.function.Function;
 /**
  * Counts the replicas and preferred leaderships of each broker, and the partitions of each copyset.
  */
-final class PlacementLoad {
+public final class PlacementLoad {
   private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
 
@@ -37,8 +40,31 @@ final class PlacementLoad {
     return load;
   }
 
+  /** Costs O(brokers + copysets). */
+  PlacementLoad createCopy() {
+    var copy = new PlacementLoad();
+    copy.replicaCounts.putAll(replicaCounts);
+    copy.leaderCounts.putAll(leaderCounts);
+    copy.partitionCount = partitionCount;
+    for (var entry : usageByHash.long2ObjectEntrySet()) {
+      var usage = new CopysetUsage(entry.getValue().brokerIds);
+      usage.partitionCount = entry.getValue().partitionCount;
+      copy.usageByHash.put(entry.getLongKey(), usage);
+    }
+    return copy;
+  }
+
+  /** Follows the target replicas of one partition. {@code previous} is null if it is new. */
+  public void applyChange(@Nullable PartitionState previous, PartitionState current) {
+    if (previous == null) {
+      countPartition(current.getTargetReplicas(), 1);
+    } else if (!Arrays.equals(previous.getTargetReplicas(), current.getTargetReplicas())) {
+      movePartition(previous.getTargetReplicas(), current.getTargetReplicas());
+    }
+  }
+
   /** Adds ({@code increment} 1) or removes (-1) all partitions of {@code topic}. */
-  void countTopic(TopicImage topic, int increment) {
+  public void countTopic(TopicImage topic, int increment) {
     for (int index = 0; index < topic.getPartitionCount(); index++) {
       countPartition(topic.getPartition(index).getTargetReplicas(), increment);
     }

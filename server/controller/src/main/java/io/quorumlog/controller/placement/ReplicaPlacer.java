@@ -16,8 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
  * copyset of its leader, so that a failed leader's partitions spread over its cell.
  *
  * <p>The load counters follow this controller's own decisions, so a request costs O(brokers + new
- * partitions). They are recounted from the image when its partition count differs, as after a
- * failover. They steer balance only: every placement is valid whatever they hold.
+ * partitions). A takeover copies those of the committed image, and they are recounted if the image's partition count differs. They steer balance only: every placement is valid whatever they hold.
  */
 public final class ReplicaPlacer {
   private final PlacementConfig config;
@@ -29,7 +28,8 @@ public final class ReplicaPlacer {
   /** The registered brokers that are not cordoned. */
   private List<BrokerLocation> brokers = List.of();
 
-  private Copysets copysets;
+  private boolean isLoadReplaced;
+private Copysets copysets;
   private LeaderChooser leaders;
 
   public ReplicaPlacer(PlacementConfig config) {
@@ -39,15 +39,21 @@ public final class ReplicaPlacer {
     leaders = new LeaderChooser(config, brokers, load, 0, 0);
   }
 
+  /** Continues from a copy of {@code committedLoad}, when this controller becomes active. */
+  public void replaceLoad(PlacementLoad committedLoad) {
+    load = committedLoad.createCopy();
+    isLoadReplaced = true;
+  }
+
   /** Prepares for one request on {@code image}, which places about {@code partitionCount}. */
   public void startRequest(ClusterImage image, long partitionCount) {
-    boolean isRecounted = load.getPartitionCount() != image.getPartitionCount();
-    if (isRecounted) {
+    if (load.getPartitionCount() != image.getPartitionCount()) {
       load = new PlacementLoad();
-      for (TopicImage topic : image.getTopics()) {
-        load.countTopic(topic, 1);
-        hints.recordExistingTopic(topic);
-      }
+      image.getTopics().forEach(topic -> load.countTopic(topic, 1));
+      isLoadReplaced = true;
+    }
+    if (isLoadReplaced) {
+      image.getTopics().forEach(hints::recordExistingTopic);
     }
     hints.startRequest();
     registeredBrokers = Cells.listLocations(image, config.cellSize());
@@ -57,7 +63,8 @@ public final class ReplicaPlacer {
                 broker ->
                     !image.getBrokerConfigs().getValue(broker.brokerId(), BrokerConfigs.CORDONED))
             .toList();
-    if (isRecounted || !currentBrokers.equals(brokers)) {
+    if (isLoadReplaced || !currentBrokers.equals(brokers)) {
+isLoadReplaced = false;
       brokers = currentBrokers;
       copysets = new Copysets(brokers, config.peerCount(), load);
       cellsByBrokerId.clear();
