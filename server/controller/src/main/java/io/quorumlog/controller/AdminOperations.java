@@ -1,7 +1,7 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.controller.balancer.QueuedMove;
+import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
@@ -31,9 +31,9 @@ public interface AdminOperations {
   List<MetadataRecord> planInternalTopics(ClusterImage image);
 
   /** Called when this controller becomes active, with the counters of the committed image. */
-void handleActivation(PlacementLoad committedLoad);
+  void handleActivation(PlacementLoad committedLoad);
 
-/** Follows the committed image, also on a standby. */
+  /** Follows the committed image, also on a standby. */
   void applyDelta(MetadataDelta delta, long nowNanos);
 
   /**

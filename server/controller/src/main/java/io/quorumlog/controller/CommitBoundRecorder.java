@@ -9,7 +9,6 @@ import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.metadata.RecoveryState.CommitBound;
-import io.quorumlog.metadata.TopicImage;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,9 +37,9 @@ final class CommitBoundRecorder {
 
   /** Follows the committed image. */
   void handleDelta(MetadataDelta delta) {
-if (context.tracker().getSuspendedPartitions().isEmpty()) {
-return;
-}
+    if (context.tracker().getSuspendedPartitions().isEmpty()) {
+      return;
+    }
     ClusterImage image = delta.image();
     Set<PartitionId> partitionIds = listAffectedPartitions(delta);
     partitionIds.retainAll(context.tracker().getSuspendedPartitions());

@@ -56,7 +56,7 @@ final class Leadership {
             context.voter(), leaderEpoch, context.committed(), context.liveness()::recordProgress);
     this.isrProposals = new IsrProposalQueue(pipeline, context.tracker());
     context.adminOperations().handleActivation(context.tracker().getPlacementLoad());
-this.originFilter = new OriginFilter(leaderEpoch);
+    this.originFilter = new OriginFilter(leaderEpoch);
     this.queries = new QuorumQueries(context, pipeline);
     this.recovery = new PartitionRecovery(context, pipeline);
     this.commitBounds = new CommitBoundRecorder(context, pipeline);

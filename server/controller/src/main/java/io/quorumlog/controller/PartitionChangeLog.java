@@ -2,7 +2,6 @@ package io.quorumlog.controller;
 
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.PartitionState;
@@ -20,15 +19,16 @@ final class PartitionChangeLog {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionChangeLog.class);
 
   private int leaderEpochCount;
-private int leaderCount;
-private int shrinkCount;
-private int expansionCount;
+  private int leaderCount;
+  private int shrinkCount;
+  private int expansionCount;
 
-private PartitionChangeLog() {}
+  private PartitionChangeLog() {}
 
   static void logChanges(ChangeCause cause, MetadataDelta delta) {
     var counts = new PartitionChangeLog();
-    delta.visitChangedPartitions((_, _, previous, current) -> counts.countChange(previous, current));
+    delta.visitChangedPartitions(
+        (_, _, previous, current) -> counts.countChange(previous, current));
     List<Integer> fencedIds = new ArrayList<>();
     for (int brokerId : delta.changedBrokerIds()) {
       if (isUnfenced(delta.previousImage().getBroker(brokerId))
@@ -36,22 +36,26 @@ private PartitionChangeLog() {}
         fencedIds.add(brokerId);
       }
     }
-    if (counts.leaderEpochCount + counts.shrinkCount + counts.expansionCount > 0 || !fencedIds.isEmpty()) {
+    if (counts.leaderEpochCount + counts.shrinkCount + counts.expansionCount > 0
+        || !fencedIds.isEmpty()) {
       LOG.info(
           NodeEvent.PARTITIONS_CHANGED.getMarker(),
           "cause={} leader_epochs={} leaders={} isr_shrinks={} isr_expansions={} fenced={}",
           cause,
-          counts.leaderEpochCount, counts.leaderCount, counts.shrinkCount, counts.expansionCount,
+          counts.leaderEpochCount,
+          counts.leaderCount,
+          counts.shrinkCount,
+          counts.expansionCount,
           fencedIds);
     }
   }
 
   private void countChange(@Nullable PartitionState previous, PartitionState current) {
     if (previous != null) {
-        leaderEpochCount += current.leaderEpoch() != previous.leaderEpoch() ? 1 : 0;
-        leaderCount += current.leaderId() != previous.leaderId() ? 1 : 0;
-        shrinkCount += hasIsrMemberOutside(previous, current) ? 1 : 0;
-        expansionCount += hasIsrMemberOutside(current, previous) ? 1 : 0;
+      leaderEpochCount += current.leaderEpoch() != previous.leaderEpoch() ? 1 : 0;
+      leaderCount += current.leaderId() != previous.leaderId() ? 1 : 0;
+      shrinkCount += hasIsrMemberOutside(previous, current) ? 1 : 0;
+      expansionCount += hasIsrMemberOutside(current, previous) ? 1 : 0;
     }
   }
 

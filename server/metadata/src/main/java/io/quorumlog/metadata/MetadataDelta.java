@@ -1,10 +1,10 @@
 package io.quorumlog.metadata;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.quorumlog.common.PartitionId;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The difference between two images. After a snapshot load it is found by comparing them.
@@ -25,7 +25,11 @@ public record MetadataDelta(
     List<UUID> deletedTopicIds) {
   /** Receives a changed partition. {@code previous} is null if it was created. */
   public interface PartitionVisitor {
-    void visitPartition(PartitionId partitionId, TopicImage topic, @Nullable PartitionState previous, PartitionState current);
+    void visitPartition(
+        PartitionId partitionId,
+        TopicImage topic,
+        @Nullable PartitionState previous,
+        PartitionState current);
   }
 
   /** Visits {@link #changedPartitions}. Those of a topic are adjacent, and share its lookups. */
@@ -41,7 +45,9 @@ public record MetadataDelta(
       visitor.visitPartition(
           partitionId,
           topic,
-          previousTopic != null && index < previousTopic.getPartitionCount() ? previousTopic.getPartition(index) : null,
+          previousTopic != null && index < previousTopic.getPartitionCount()
+              ? previousTopic.getPartition(index)
+              : null,
           topic.getPartition(index));
     }
   }

@@ -7,6 +7,7 @@ import io.quorumlog.common.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -28,6 +29,7 @@ final class ControlPlaneCommand implements Callable<Integer> {
     IDLE,
     KILL_BROKER,
     KILL_CONTROLLER,
+    KILL_RACK,
     REQUEST_OVERLOAD,
     TOPIC_OVERLOAD,
     HISTORY,
@@ -112,6 +114,10 @@ final class ControlPlaneCommand implements Callable<Integer> {
     if (repeatCount < 1 || requestsPerSecond < 1 || historyRecordCount < 1) {
       throw new StartupException(
           "--repeat, --request-rate and --history-records must be at least 1");
+    }
+    if (Collections.frequency(phases, Phase.KILL_RACK) > (simulatedBrokerCount >= 3 ? 1 : 0)) {
+      throw new StartupException(
+          "the phase kill-rack needs at least 3 --simulated-brokers, and can run once");
     }
     if (!clusterOptions.hasLocalNodes() || clusterOptions.startsKafka()) {
       throw new StartupException(

@@ -27,9 +27,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +60,11 @@ final class ControlPlaneRun implements Closeable {
   /** Has at least one broker, through which the controllers report their offsets. */
   private final SimulatedFleet simulatedFleet;
 
+  /** Every third simulated broker, and so one replica of each of their partitions. */
+  private final List<Integer> rackBrokerIds;
+
+  private @Nullable SimulatedFleet simulatedRack;
+
   ControlPlaneRun(
       ControlPlaneCommand options, Workload workload, LocalCluster cluster, SampleTable samples)
       throws IOException {
@@ -71,13 +79,21 @@ final class ControlPlaneRun implements Closeable {
         listNames(
             topicPrefix + "simulated-",
             workload.topics() * options.simulatedBrokerCount / workload.brokers());
-    simulatedFleet =
-        new SimulatedFleet(
-            cluster.getSecretFile(),
-            listNodes(NodeRole.CONTROLLER),
-            listIds(FIRST_SIMULATED_ID, Math.max(1, options.simulatedBrokerCount)),
-            HEARTBEAT_INTERVAL,
-            HEARTBEATS_PER_STATUS);
+    Map<Boolean, List<Integer>> idsByRackMembership =
+        listIds(FIRST_SIMULATED_ID, Math.max(1, options.simulatedBrokerCount)).stream()
+            .collect(Collectors.partitioningBy(id -> (id - FIRST_SIMULATED_ID) % 3 == 2));
+    rackBrokerIds = Objects.requireNonNull(idsByRackMembership.get(true));
+    simulatedFleet = startFleet(Objects.requireNonNull(idsByRackMembership.get(false)));
+    simulatedRack = rackBrokerIds.isEmpty() ? null : startFleet(rackBrokerIds);
+  }
+
+  private SimulatedFleet startFleet(List<Integer> brokerIds) throws IOException {
+    return new SimulatedFleet(
+        cluster.getSecretFile(),
+        listNodes(NodeRole.CONTROLLER),
+        brokerIds,
+        HEARTBEAT_INTERVAL,
+        HEARTBEATS_PER_STATUS);
   }
 
   /**
@@ -89,7 +105,7 @@ final class ControlPlaneRun implements Closeable {
     }
     NodeEventLog logs = new NodeEventLog(cluster.listLogFiles());
     createTopics(logs);
-    boolean isUndisturbed = recordDisturbances("create", logs, 0);
+    boolean isUndisturbed = recordDisturbances("create", logs, 0, 0);
     for (Phase phase : options.phases) {
       LOG.info("Running the phase {}", phase);
       logs = new NodeEventLog(cluster.listLogFiles());
@@ -97,6 +113,7 @@ final class ControlPlaneRun implements Closeable {
         case IDLE -> measureIdleUsage();
         case KILL_BROKER -> killBrokers();
         case KILL_CONTROLLER -> killControllers();
+        case KILL_RACK -> killRack(logs);
         case REQUEST_OVERLOAD -> overloadWithRequests();
         case TOPIC_OVERLOAD -> overloadWithTopics();
         case HISTORY -> writeHistory();
@@ -104,7 +121,10 @@ final class ControlPlaneRun implements Closeable {
       }
       isUndisturbed &=
           recordDisturbances(
-              phase.toString(), logs, phase == Phase.KILL_CONTROLLER ? options.repeatCount : 0);
+              phase.toString(),
+              logs,
+              phase == Phase.KILL_CONTROLLER ? options.repeatCount : 0,
+              phase == Phase.KILL_RACK ? rackBrokerIds.size() : 0);
     }
     return isUndisturbed;
   }
@@ -112,10 +132,14 @@ final class ControlPlaneRun implements Closeable {
   @Override
   public void close() throws IOException {
     simulatedFleet.close();
+    if (simulatedRack != null) {
+      simulatedRack.close();
+    }
     client.close();
   }
 
-  private boolean recordDisturbances(String phaseName, NodeEventLog logs, int expectedElectionCount)
+  private boolean recordDisturbances(
+      String phaseName, NodeEventLog logs, int expectedElectionCount, int expectedFencingCount)
       throws IOException {
     long electionCount = logs.countEvents(NodeEvent.CONTROLLER_ACTIVATED) - expectedElectionCount;
     // A killed broker's port may be reused before it is probed. Its successor starts as fenced
@@ -123,7 +147,7 @@ final class ControlPlaneRun implements Closeable {
     long restartCount = logs.countEvents(NodeEvent.WAL_REPLAYED);
     long fencingCount =
         restartCount == 0
-            ? logs.countEvents(NodeEvent.FENCING_DECIDED)
+            ? logs.countEvents(NodeEvent.FENCING_DECIDED) - expectedFencingCount
             : Math.max(0, logs.countEvents(NodeEvent.OWN_FENCING_APPLIED) - restartCount);
     samples.addSample(phaseName + " extraElections", (double) electionCount);
     samples.addSample(phaseName + " falseFencings", (double) fencingCount);
@@ -147,6 +171,9 @@ final class ControlPlaneRun implements Closeable {
     }
     if (options.simulatedBrokerCount > 0) {
       simulatedFleet.registerBrokers();
+      if (simulatedRack != null) {
+        simulatedRack.registerBrokers();
+      }
       RecoveryWaiter.waitUntil(
           "the simulated brokers were unfenced",
           () -> logs.countEvents(NodeEvent.UNFENCING_DECIDED) >= options.simulatedBrokerCount);
@@ -198,6 +225,20 @@ final class ControlPlaneRun implements Closeable {
           "kill-broker restartSeconds", restartNode(broker, () -> NodeProbe.isAnswering(broker)));
       waitUntilStable();
     }
+  }
+
+  private void killRack(NodeEventLog logs)
+      throws IOException, InterruptedException, TimeoutException {
+    long startNanos = System.nanoTime();
+    Objects.requireNonNull(simulatedRack).close();
+    simulatedRack = null;
+    RecoveryWaiter.waitUntil(
+        "the fencing of the rack has committed",
+        () ->
+            logs.countEvents(NodeEvent.FENCING_DECIDED) >= rackBrokerIds.size()
+                && logs.countEvents(NodeEvent.BROKER_CHANGE_APPENDED)
+                    <= logs.countEvents(NodeEvent.BROKER_CHANGE_COMMITTED));
+    samples.addSample("kill-rack fencedSeconds", getSecondsSince(startNanos));
   }
 
   private void killControllers() throws IOException, InterruptedException, TimeoutException {

@@ -173,7 +173,7 @@ class BenchCommandTest {
                 "--set=broker.session.timeout.ms=10000",
                 "--set=broker.stall.timeout.ms=30000",
                 "--set=controller.quorum.election.timeout.ms=3000",
-                "--phases=idle,history,request-overload,kill-broker,snapshot-all",
+                "--phases=idle,history,request-overload,kill-broker,snapshot-all,kill-rack",
                 "--out",
                 directory)
             .getSuccessfulOutput();
@@ -181,6 +181,7 @@ class BenchCommandTest {
         .containsPattern("simulated brokers +6\\.")
         .contains(
             "idle brokerRssMB",
+            "kill-rack fencedSeconds",
             "history records",
             "request-overload requestsPerSecond",
             "kill-broker spreadMs",

@@ -1,6 +1,5 @@
 package io.quorumlog.controller.admin;
 
-import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
@@ -12,6 +11,7 @@ import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.controller.liveness.NodeHeaps;
 import io.quorumlog.controller.placement.PlacementHints;
+import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.controller.placement.ReplicaCapacity;
 import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
@@ -176,12 +176,12 @@ public final class TopicAdministration implements AdminOperations {
   }
 
   @Override
-public void handleActivation(PlacementLoad committedLoad) {
-placer.replaceLoad(committedLoad);
-}
+  public void handleActivation(PlacementLoad committedLoad) {
+    placer.replaceLoad(committedLoad);
+  }
 
-@Override
-public void applyDelta(MetadataDelta delta, long nowNanos) {
+  @Override
+  public void applyDelta(MetadataDelta delta, long nowNanos) {
     repair.applyDelta(delta, nowNanos);
   }
 

@@ -1,6 +1,5 @@
 package io.quorumlog.controller.leadership;
 
-import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
@@ -11,6 +10,7 @@ import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryHistory;
 import io.quorumlog.metadata.RecoveryHistory.ReplacedDisk;
+import io.quorumlog.metadata.TopicImage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -138,7 +138,7 @@ public final class BrokerTransitions {
   /** Like {@link #buildRecords()}, and runs {@code progressListener} before each topic. */
   public List<MetadataRecord> buildRecords(Runnable progressListener) {
     IntSet visitedBrokerIds = new IntOpenHashSet();
-TopicImage topic = null;
+    TopicImage topic = null;
     for (int brokerId : partitionsByChangedBrokerId.keySet()) {
       for (PartitionId partitionId : partitionsByChangedBrokerId.get(brokerId)) {
         if (topic == null || !topic.getId().equals(partitionId.topicId())) {

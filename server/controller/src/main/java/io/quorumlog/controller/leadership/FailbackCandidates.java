@@ -5,7 +5,6 @@ import io.quorumlog.controller.leadership.PartitionTracker.LastChange;
 import io.quorumlog.metadata.PartitionState;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;

@@ -1,7 +1,7 @@
 package io.quorumlog.controller.leadership;
 
-import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.PartitionState;
@@ -17,7 +17,8 @@ import java.util.UUID;
 
 /**
  * Follows the committed image and keeps the partitions that need the controller's attention, so
- * that no periodic task and no takeover scans all partitions. Standbys keep it current too. A partition that merely lacks a follower takes no memory, because the loss of a rack affects all.
+ * that no periodic task and no takeover scans all partitions. Standbys keep it current too. A
+ * partition that merely lacks a follower takes no memory, because the loss of a rack affects all.
  */
 public final class PartitionTracker {
   /** The last change of a partition. The maps of these are ordered by it, oldest first. */
@@ -27,25 +28,30 @@ public final class PartitionTracker {
   private final Set<PartitionId> leaderlessPartitions = new LinkedHashSet<>();
   private final Set<PartitionId> suspendedPartitions = new LinkedHashSet<>();
   private final PlacementLoad placementLoad = new PlacementLoad();
-private final FailbackCandidates failbackCandidates = new FailbackCandidates();
+  private final FailbackCandidates failbackCandidates = new FailbackCandidates();
   private final Map<PartitionId, LastChange> completableReassignments = new LinkedHashMap<>();
 
   public void applyDelta(MetadataDelta delta, long nowNanos) {
     for (UUID topicId : delta.deletedTopicIds()) {
       TopicImage topic = Objects.requireNonNull(delta.previousImage().getTopic(topicId));
       placementLoad.countTopic(topic, -1);
-for (int partitionIndex = 0; partitionIndex < topic.getPartitionCount(); partitionIndex++) {
-        removePartition(new PartitionId(topicId, partitionIndex), topic.getPartition(partitionIndex));
+      for (int partitionIndex = 0; partitionIndex < topic.getPartitionCount(); partitionIndex++) {
+        removePartition(
+            new PartitionId(topicId, partitionIndex), topic.getPartition(partitionIndex));
       }
     }
     long endOffset = delta.image().getEndOffset();
     delta.visitChangedPartitions(
         (partitionId, topic, previous, state) -> {
           placementLoad.applyChange(previous, state);
-if (previous != null) {
+          if (previous != null) {
             removePartition(partitionId, previous);
           }
-          addPartition(partitionId, topic, state, new LastChange(state.partitionEpoch(), endOffset, nowNanos));
+          addPartition(
+              partitionId,
+              topic,
+              state,
+              new LastChange(state.partitionEpoch(), endOffset, nowNanos));
           if (state.reassignment() != null) {
             trackReassignment(delta.image(), partitionId, nowNanos);
           }
@@ -56,17 +62,19 @@ if (previous != null) {
         trackReassignment(delta.image(), new PartitionId(topicId, partitionIndex), nowNanos);
       }
       if (topic.getConfig().minInSyncReplicas()
-          != Objects.requireNonNull(delta.previousImage().getTopic(topicId)).getConfig().minInSyncReplicas()) {
+          != Objects.requireNonNull(delta.previousImage().getTopic(topicId))
+              .getConfig()
+              .minInSyncReplicas()) {
         trackMinIsr(topic);
       }
     }
   }
 
   public PlacementLoad getPlacementLoad() {
-return placementLoad;
-}
+    return placementLoad;
+  }
 
-public int getLeaderCount(int brokerId) {
+  public int getLeaderCount(int brokerId) {
     return leaderCounts.get(brokerId);
   }
 
@@ -75,8 +83,8 @@ public int getLeaderCount(int brokerId) {
   }
 
   /** Returns the partitions that have a leader and an ELR, and are below their min ISR. */
-public Set<PartitionId> getSuspendedPartitions() {
-return Collections.unmodifiableSet(suspendedPartitions);
+  public Set<PartitionId> getSuspendedPartitions() {
+    return Collections.unmodifiableSet(suspendedPartitions);
   }
 
   FailbackCandidates getFailbackCandidates() {
@@ -115,7 +123,8 @@ return Collections.unmodifiableSet(suspendedPartitions);
         && Integer.bitCount(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state);
   }
 
-  private void addPartition(PartitionId partitionId, TopicImage topic, PartitionState state, LastChange lastChange) {
+  private void addPartition(
+      PartitionId partitionId, TopicImage topic, PartitionState state, LastChange lastChange) {
     if (state.leaderId() == PartitionState.NO_LEADER) {
       leaderlessPartitions.add(partitionId);
       return;

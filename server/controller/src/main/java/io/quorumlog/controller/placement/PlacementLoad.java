@@ -1,17 +1,17 @@
 package io.quorumlog.controller.placement;
 
 import io.quorumlog.metadata.PartitionState;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.quorumlog.metadata.TopicImage;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the replicas and preferred leaderships of each broker, and the partitions of each copyset.

@@ -16,7 +16,9 @@ import org.apache.kafka.common.protocol.Errors;
  * copyset of its leader, so that a failed leader's partitions spread over its cell.
  *
  * <p>The load counters follow this controller's own decisions, so a request costs O(brokers + new
- * partitions). A takeover copies those of the committed image, and they are recounted if the image's partition count differs. They steer balance only: every placement is valid whatever they hold.
+ * partitions). A takeover copies those of the committed image, and they are recounted if the
+ * image's partition count differs. They steer balance only: every placement is valid whatever they
+ * hold.
  */
 public final class ReplicaPlacer {
   private final PlacementConfig config;
@@ -29,7 +31,7 @@ public final class ReplicaPlacer {
   private List<BrokerLocation> brokers = List.of();
 
   private boolean isLoadReplaced;
-private Copysets copysets;
+  private Copysets copysets;
   private LeaderChooser leaders;
 
   public ReplicaPlacer(PlacementConfig config) {
@@ -64,7 +66,7 @@ private Copysets copysets;
                     !image.getBrokerConfigs().getValue(broker.brokerId(), BrokerConfigs.CORDONED))
             .toList();
     if (isLoadReplaced || !currentBrokers.equals(brokers)) {
-isLoadReplaced = false;
+      isLoadReplaced = false;
       brokers = currentBrokers;
       copysets = new Copysets(brokers, config.peerCount(), load);
       cellsByBrokerId.clear();

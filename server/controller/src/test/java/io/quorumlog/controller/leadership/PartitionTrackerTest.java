@@ -3,7 +3,8 @@ package io.quorumlog.controller.leadership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
-import io.quorumlog.controller.placement.PlacementConfig;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controller.admin.TopicSettings;
 import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
@@ -11,8 +12,6 @@ import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
-import io.quorumlog.common.config.Settings;
-import io.quorumlog.controller.admin.TopicSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -29,8 +28,10 @@ class PartitionTrackerTest {
   @BeforeEach
   void createTopic() {
     applyRecords(
-        new MetadataRecord.CreateTopic(PARTITION_ID.topicId(), "orders", Map.of("min.insync.replicas", "2")),
-        new MetadataRecord.AddPartitions(PARTITION_ID.topicId(), List.of(new NewPartition(new int[] {1, 2, 3}, 1, 0b111))));
+        new MetadataRecord.CreateTopic(
+            PARTITION_ID.topicId(), "orders", Map.of("min.insync.replicas", "2")),
+        new MetadataRecord.AddPartitions(
+            PARTITION_ID.topicId(), List.of(new NewPartition(new int[] {1, 2, 3}, 1, 0b111))));
   }
 
   @Test
@@ -53,7 +54,9 @@ class PartitionTrackerTest {
 
   @Test
   void countsTargetReplicasForTheNextActiveController() {
-    applyRecords(ReplicaChanges.planStart(PARTITION_ID, image.getPartition(PARTITION_ID), new int[] {1, 2, 4}));
+    applyRecords(
+        ReplicaChanges.planStart(
+            PARTITION_ID, image.getPartition(PARTITION_ID), new int[] {1, 2, 4}));
     assertThat(countReplicas()).containsExactly(1, 1, 0, 1);
 
     applyRecords(new MetadataRecord.DeleteTopic(PARTITION_ID.topicId()));
@@ -67,11 +70,16 @@ class PartitionTrackerTest {
   }
 
   private void changeIsr(int isrMask, int elrMask) {
-    applyRecords(new MetadataRecord.ChangePartitions(PARTITION_ID.topicId(), List.of(new PartitionChange(0, 1, false, isrMask, elrMask, 0))));
+    applyRecords(
+        new MetadataRecord.ChangePartitions(
+            PARTITION_ID.topicId(),
+            List.of(new PartitionChange(0, 1, false, isrMask, elrMask, 0))));
   }
 
   private void setMinIsr(int minIsr) {
-    applyRecords(new MetadataRecord.SetTopicConfig(PARTITION_ID.topicId(), Map.of("min.insync.replicas", Integer.toString(minIsr))));
+    applyRecords(
+        new MetadataRecord.SetTopicConfig(
+            PARTITION_ID.topicId(), Map.of("min.insync.replicas", Integer.toString(minIsr))));
   }
 
   private void applyRecords(MetadataRecord... records) {
