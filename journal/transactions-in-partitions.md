@@ -29,6 +29,7 @@ Replay read only batch headers, which lack a marker's outcome. A copy in an unus
 
 A first design also decided from those 64 markers whether one had overtaken a verification. With 1,000 markers a second they cover 64 ms, so a slow coordinator would have caused endless retries.
 The leader now records markers in the pending verification.
+Repeating the marker only where none is known is not enough, because an even older one may have arrived since. `spec/markers.pml` fails for that rule, and for each of the other two omissions.
 
 ## Defects found on the way
 

@@ -1,11 +1,14 @@
 package io.quorumlog.dump;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.MarkerBatch;
 import io.quorumlog.storage.RecordReader;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -13,8 +16,20 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Prints either the header of a record batch, or its records that pass {@code offsetFilter}. */
-record BatchPrinter(RowPrinter printer, boolean printsBatches, LongPredicate offsetFilter) {
+/**
+ * Prints either the header of a record batch, or its records that pass {@code offsetFilter}.
+ *
+ * @param outcomeFinder describes the transaction of a transactional batch
+ */
+record BatchPrinter(
+    RowPrinter printer,
+    boolean printsBatches,
+    LongPredicate offsetFilter,
+    Function<RecordBatch, String> outcomeFinder) {
+  BatchPrinter(RowPrinter printer, boolean printsBatches, LongPredicate offsetFilter) {
+    this(printer, printsBatches, offsetFilter, _ -> "unknown");
+  }
+
   void printBatch(ByteBuf bytes) {
     try {
       RecordBatch batch = MemoryRecords.readableRecords(bytes.nioBuffer().slice()).firstBatch();
@@ -23,10 +38,23 @@ record BatchPrinter(RowPrinter printer, boolean printsBatches, LongPredicate off
         printer.printRow(describeBatch(batch));
         return;
       }
+      if (MarkerBatch.isMarker(bytes, bytes.readerIndex())) {
+        if (offsetFilter.test(batch.baseOffset())) {
+          printer.printRow(
+              describeMarker(batch, MarkerBatch.decodeMarker(bytes, bytes.readerIndex())));
+        }
+        return;
+      }
+      String outcome = batch.isTransactional() ? outcomeFinder.apply(batch) : null;
       try (var records = new RecordReader(bytes.slice(bytes.readerIndex(), batch.sizeInBytes()))) {
         while (records.readNextRecord()) {
           if (offsetFilter.test(records.getOffset())) {
-            printer.printRow(describeRecord(records));
+            Row row = describeRecord(records);
+            printer.printRow(
+                outcome == null
+                    ? row
+                    : row.addField("producerId", batch.producerId())
+                        .addField("transaction", outcome));
           }
         }
       }
@@ -54,6 +82,16 @@ record BatchPrinter(RowPrinter printer, boolean printsBatches, LongPredicate off
         .addField("compression", batch.compressionType())
         .addField("sizeBytes", batch.sizeInBytes())
         .addField("checksum", batch.checksum());
+  }
+
+  private static Row describeMarker(RecordBatch batch, TransactionMarker marker) {
+    return Row.ofType("Marker")
+        .addField("offset", batch.baseOffset())
+        .addField("timestamp", batch.maxTimestamp())
+        .addField("producerId", marker.producerId())
+        .addField("producerEpoch", marker.producerEpoch())
+        .addField("transactionNumber", marker.transactionNumber())
+        .addField("isCommit", marker.isCommit());
   }
 
   /** The row holds one copy of the record's bytes, and no object for a header. */

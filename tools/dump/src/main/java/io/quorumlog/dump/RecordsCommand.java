@@ -6,6 +6,7 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.engine.StoredLogs;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
@@ -57,7 +58,11 @@ final class RecordsCommand extends DirectoryCommand {
           new BatchPrinter(
               printer,
               printsBatches,
-              offset -> offset >= log.startOffset() && range.containsOffset(offset));
+              offset -> offset >= log.startOffset() && range.containsOffset(offset),
+              batch ->
+                  logs.findOutcome(log.partitionId(), batch.producerId(), batch.lastOffset())
+                      .name()
+                      .toLowerCase(Locale.ROOT));
       logs.visitBatches(
           log.partitionId(),
           range.fromOffset,

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.storage.MarkerBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -38,6 +40,28 @@ class BatchPrinterTest {
             Record offset=1 timestamp=6 key="k" value=null headers=[]
             """,
             longText);
+  }
+
+  @Test
+  void printsNoMarkerAsRecordAndTheOutcomeOfTransactionalRecords() throws IOException {
+    var output = new ByteArrayOutputStream();
+    var printer = new RowPrinter(output, System.err, /* isJson= */ false);
+    var batches = new BatchPrinter(printer, /* printsBatches= */ false, _ -> true, _ -> "aborted");
+
+    batches.printBatch(
+        Unpooled.wrappedBuffer(
+            MemoryRecords.withTransactionalRecords(
+                    Compression.NONE, 7, (short) 1, 0, new SimpleRecord(5, "v".getBytes(UTF_8)))
+                .buffer()));
+    batches.printBatch(MarkerBatch.encodeMarker(new TransactionMarker(7, (short) 2, 3, false), 6));
+    printer.flush();
+
+    assertThat(output.toString(UTF_8))
+        .isEqualTo(
+            """
+            Record offset=0 timestamp=5 key=null value="v" headers=[] producerId=7 transaction="aborted"
+            Marker offset=0 timestamp=6 producerId=7 producerEpoch=2 transactionNumber=3 isCommit=false
+            """);
   }
 
   @Test

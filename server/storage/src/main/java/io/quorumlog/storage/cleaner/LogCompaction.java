@@ -332,11 +332,9 @@ final class LogCompaction {
   }
 
   private boolean isAborted(ByteBuf batch) {
-    long endOffset = BatchHeader.getEndOffset(batch, 0);
-    long producerId = batch.getLong(BatchHeader.PRODUCER_ID);
     return BatchHeader.isTransactional(batch, 0)
-        && log.listAbortedTransactions(endOffset - 1, endOffset).stream()
-            .anyMatch(aborted -> aborted.producerId() == producerId);
+        && log.isAborted(
+            batch.getLong(BatchHeader.PRODUCER_ID), BatchHeader.getEndOffset(batch, 0) - 1);
   }
 
   private boolean isBatchClean(long endOffset) {

@@ -6,6 +6,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.file.DamagedDataException;
@@ -52,6 +53,13 @@ public final class StoredLogs implements Closeable {
       int caughtUpEpoch,
       long sizeBytes,
       PartitionLog.Damage damage) {}
+
+  /** What a log knows about a transaction. */
+  public enum Outcome {
+    OPEN,
+    COMMITTED,
+    ABORTED
+  }
 
   private final Checkpoint checkpoint;
   private final StoreState state;
@@ -107,6 +115,19 @@ public final class StoredLogs implements Closeable {
             end -> log.epochs.findEpochEnd(end.leaderEpoch() - 1, log.startOffset, log.endOffset))
         .toList()
         .reversed();
+  }
+
+  /**
+   * Returns the outcome of the producer's transactional record at {@code offset} of a listed log.
+   */
+  public Outcome findOutcome(PartitionId partitionId, long producerId, long offset) {
+    LogState log = Objects.requireNonNull(state.logs.get(partitionId));
+    OpenTransaction open =
+        log.transactions == null ? null : log.transactions.findOpenTransaction(producerId);
+    if (open != null && open.firstOffset() <= offset) {
+      return open.isAborted() ? Outcome.ABORTED : Outcome.OPEN;
+    }
+    return log.isAborted(producerId, offset) ? Outcome.ABORTED : Outcome.COMMITTED;
   }
 
   /** Returns all logs, sorted by partition. */

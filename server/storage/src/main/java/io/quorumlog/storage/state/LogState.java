@@ -162,6 +162,12 @@ public final class LogState {
     return transactions == null ? List.of() : transactions.listAborted(fromOffset, toOffset);
   }
 
+  /** Returns whether {@code offset} lies in an aborted transaction of {@code producerId}. */
+  public boolean isAborted(long producerId, long offset) {
+    return listAbortedTransactions(offset, offset + 1).stream()
+        .anyMatch(aborted -> aborted.producerId() == producerId);
+  }
+
   /** Returns the transactions as of {@code offset}, which is at least the high watermark. */
   public TransactionTable.Stored copyTransactionsAt(long offset) {
     removeObsoleteTransactions();

@@ -18,6 +18,7 @@ import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.state.RecentMarkers;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,6 +172,21 @@ class TransactionLogTest {
     assertThat(getLog().findLastMarker(1)).isNull();
     assertThat(getLog().findLastMarker(2)).isNotNull();
     assertThat(getLog().findLastMarker(100)).isNotNull();
+  }
+
+  @Test
+  void offlineToolsFindTheOutcomeOfEachRecord() throws IOException {
+    List.of(1, 2, 3).forEach(producerId -> appendRecord(producerId, "a"));
+    appendMarker(1, true);
+    appendMarker(2, false);
+    harness.closeStore();
+
+    try (var logs = new StoredLogs(harness.disk.openRoot(), Assertions::fail)) {
+      assertThat(List.of(1, 2, 3))
+          .map(id -> logs.findOutcome(StoreHarness.getPartitionId(0), id, id - 1))
+          .containsExactly(
+              StoredLogs.Outcome.COMMITTED, StoredLogs.Outcome.ABORTED, StoredLogs.Outcome.OPEN);
+    }
   }
 
   @Test
