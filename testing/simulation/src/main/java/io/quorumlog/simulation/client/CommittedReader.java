@@ -26,6 +26,11 @@ public final class CommittedReader {
   private long nextOffset;
 
   public CommittedReader(SimulatedClient client, TopicPartition partition, int maxBytes) {
+    this(client, partition, maxBytes, 0);
+  }
+
+  public CommittedReader(SimulatedClient client, TopicPartition partition, int maxBytes, long startOffset) {
+    this.nextOffset = startOffset;
     this.client = client;
     this.partition = partition;
     this.maxBytes = maxBytes;

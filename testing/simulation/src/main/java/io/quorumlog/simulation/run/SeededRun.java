@@ -92,6 +92,7 @@ final class SeededRun {
     }
     if (transactionTopic != null) {
       workloads.addWorkloads(transactionTopic.createWorkloads());
+      workloads.addMovablePartitions(transactionTopic.getPartitions());
     }
     if (runsBalancer) {
       workloads.addBalancerOperator(balancedPartitions);

@@ -199,7 +199,7 @@ public final class CleanupTopic {
     return choices[random.nextInt(choices.length)];
   }
 
-  private static void addConfig(CreatableTopic topic, String key, Object value) {
+  static void addConfig(CreatableTopic topic, String key, Object value) {
     topic.configs().add(new CreatableTopicConfig().setName(key).setValue(value.toString()));
   }
 }

@@ -32,6 +32,10 @@ final class ReassignmentWorkload extends Workload {
     this.changeWeight = random.nextInt(1, 8);
   }
 
+  void addPartitions(List<TopicPartition> additionalPartitions) {
+    partitions.addAll(additionalPartitions);
+  }
+
   /** Lifts the throttle and starts no more moves, so that the cluster can converge. */
   void settle() {
     settled = true;

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.run.workload;
 
+import io.quorumlog.simulation.replica.TransactionAgreement;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.harness.check.TransactionLedger;
@@ -59,25 +60,11 @@ public final class TransactionTopic {
             .setName("transfers")
             .setNumPartitions(random.nextInt(1, 4))
             .setReplicationFactor((short) plan.replicationFactor());
-    if (random.nextBoolean()) {
-      Map.of(
-              "cleanup.policy",
-              "compact",
-              "min.cleanable.dirty.ratio",
-              "0",
-              "delete.retention.ms",
-              "500")
-          .entrySet()
-          .stream()
-          .sorted(Map.Entry.comparingByKey())
-          .forEach(
-              entry ->
-                  topic
-                      .configs()
-                      .add(
-                          new CreatableTopicConfig()
-                              .setName(entry.getKey())
-                              .setValue(entry.getValue())));
+    if (random.nextInt(3) > 0) {
+      CleanupTopic.addConfig(topic, "cleanup.policy", "compact");
+      CleanupTopic.addConfig(topic, "min.cleanable.dirty.ratio", 0);
+      CleanupTopic.addConfig(topic, "segment.ms", 1);
+      CleanupTopic.addConfig(topic, "delete.retention.ms", random.nextBoolean() ? 0 : 500);
     }
     partitions = cluster.createTopic(topic);
   }
@@ -93,6 +80,10 @@ public final class TransactionTopic {
       workloads.add(new CommittedReadWorkload(this, partition, rack));
     }
     return workloads;
+  }
+
+  public List<TopicPartition> getPartitions() {
+    return partitions;
   }
 
   static String getGroupId(String pipeline) {
@@ -130,6 +121,7 @@ public final class TransactionTopic {
       }
       state.values().put(partition.partition(), reader.getValues());
     }
+    partitions.forEach(new TransactionAgreement(cluster)::checkPartition);
     List<TransactionLedger.Violation> violations = ledger.findViolations(state);
     if (!violations.isEmpty()) {
       throw simulator.createFailure(

@@ -94,6 +94,13 @@ public final class Workloads {
     workloads.addAll(additionalWorkloads);
   }
 
+  /** Includes {@code partitions} in the reassignments, if this run has any. */
+  public void addMovablePartitions(List<TopicPartition> partitions) {
+    if (reassigner != null) {
+      reassigner.addPartitions(partitions);
+    }
+  }
+
   /** Requires a cluster with {@link BalancerWorkload#configureCluster}, and its topic. */
   public void addBalancerOperator(List<TopicPartition> partitions) {
     balancerOperator = new BalancerWorkload(cluster, partitions);

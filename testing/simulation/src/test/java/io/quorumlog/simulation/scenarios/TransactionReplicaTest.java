@@ -1,0 +1,308 @@
+package io.quorumlog.simulation.scenarios;
+
+import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.simulation.client.AdminRequests;
+import io.quorumlog.simulated.SimulatedDisk;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.ElectionType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.coordinator.state.ProducerIdentity;
+import io.quorumlog.simulation.client.CommittedReader;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.SimulatedClient;
+import io.quorumlog.simulation.client.TransactionRequests;
+import io.quorumlog.storage.PartitionLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every replica gives a {@code read_committed} consumer the same records, however it got them. */
+class TransactionReplicaTest {
+  private final Scenario scenario =
+      new Scenario(
+          Scenario.createBuilder()
+              .voterCount(3)
+              .setting("log.retention.check.interval.ms", 200)
+              .setting("log.checkpoint.interval.ms", 200)
+              .setting("log.scrub.interval.ms", 3000)
+ .setting("log.index.interval.bytes", 64)
+ .setting("log.cache.retention.ms", 0));
+  private final SimulatedClient client = scenario.cluster.createUncheckedClient(Duration.ofSeconds(3));
+
+  @BeforeEach
+  void stopCheckingHistory() {
+    scenario.cluster.stopCheckingHistory();
+  }
+
+  @Test
+  void waitingCachedAndDiskReadsListTheSameAbortedTransaction() {
+    var producer = new Producer("a");
+    producer.writeValue("aborted");
+    Pending<Outcome<FetchResponseData>> waiting = startFetch(2000);
+    scenario.runForMillis(500);
+    assertThat(waiting.isDone()).isFalse();
+    producer.endTransaction(false);
+
+    FetchResponseData.PartitionData expected = waitForPartition(waiting);
+    assertThat(expected.lastStableOffset()).isEqualTo(2);
+    assertThat(expected.abortedTransactions()).singleElement().matches(aborted -> aborted.firstOffset() == 0);
+    assertThat(waitForPartition(startFetch(0))).isEqualTo(expected);
+    scenario.runForMillis(2000);
+    List.of(1, 2, 3).forEach(scenario::crashAndFence);
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    assertThat(waitForPartition(startFetch(0))).isEqualTo(expected);
+  }
+
+  @Test
+  void listsNoOffsetAtOrAboveAnOpenTransaction() {
+    var producer = new Producer("a");
+    producer.writeValue("open");
+
+    assertThat(listOffset(-1, IsolationLevel.READ_UNCOMMITTED)).isEqualTo(1);
+    assertThat(listOffset(-1, IsolationLevel.READ_COMMITTED)).isZero();
+    assertThat(listOffset(0, IsolationLevel.READ_UNCOMMITTED)).isZero();
+    assertThat(listOffset(0, IsolationLevel.READ_COMMITTED)).isEqualTo(-1);
+    producer.endTransaction(true);
+    assertThat(listOffset(-1, IsolationLevel.READ_COMMITTED)).isEqualTo(2);
+    assertThat(listOffset(0, IsolationLevel.READ_COMMITTED)).isZero();
+  }
+
+  @Test
+  void recompressedBatchStaysInItsTransaction() {
+    changeTopic("compression.type", "zstd");
+    var producer = new Producer("a");
+    producer.writeValue("aborted");
+    producer.endTransaction(false);
+
+    assertThat(readCommittedValues()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replicaThatHasMissedCompactedMarkerLeadsWithItsOutcome(boolean isCommit) {
+    enableCompaction();
+    var producer = new Producer("a");
+    producer.writeValue("first");
+    scenario.crashAndFence(3);
+    producer.endTransaction(isCommit);
+    producer.writeValue("second");
+    producer.endTransaction(true);
+    scenario.cluster.waitUntil(
+        "the markers are compacted", () -> ((PartitionLog) scenario.getLog(1)).getCompactedOffset() == 4);
+
+    scenario.startBrokers(3);
+    scenario.waitUntilConverged();
+    moveReplicas(3, 4, 5);
+
+    List<String> expected = isCommit ? List.of("first", "second") : List.of("second");
+    assertThat(readCommittedValues()).isEqualTo(expected);
+    scenario.runForMillis(5000);
+    assertThat(scenario.getLog(3).listAbortedTransactions(0, 4)).isEmpty();
+    assertThat(readCommittedValues()).isEqualTo(expected);
+  }
+
+  @Test
+  void movedPartitionKnowsTransactionsWhoseFirstRecordsAreDeleted() {
+    var aborted = new Producer("a");
+    var open = new Producer("b");
+    aborted.writeValue("deleted-1");
+    open.writeValue("deleted-2");
+    aborted.writeValue("aborted");
+    open.writeValue("committed");
+    aborted.endTransaction(false);
+    this.<DeleteRecordsResponseData>repeatUntilSuccess(
+        callback -> client.deleteRecords(1, scenario.partition, 2, callback));
+
+    moveReplicas(4, 5);
+    assertThat(listOffset(-1, IsolationLevel.READ_COMMITTED)).isEqualTo(2);
+    open.endTransaction(true);
+    assertThat(readCommittedValues()).containsExactly("committed");
+  }
+
+  @Test
+  void damagedReplicasRepairEachOtherAndHideAbortedRecords() {
+    var producer = new Producer("a");
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      producer.writeValue("value-" + index);
+      producer.endTransaction(index % 2 == 0);
+      if (index % 2 == 0) {
+        expected.add("value-" + index);
+      }
+      scenario.runForMillis(1000);
+    }
+    List.of(1, 2, 3).forEach(scenario::crashAndFence);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      corruptValue(brokerId, "value-" + brokerId);
+    }
+    scenario.startStoppedNodes();
+    scenario.cluster.waitUntil(
+        "a range is repaired", () -> scenario.getEventCount("storage.range_patched") > 0);
+    scenario.waitUntilConverged();
+
+    assertThat(readCommittedValues()).isEqualTo(expected);
+  }
+
+  private void enableCompaction() {
+    changeTopic("cleanup.policy", "compact");
+    changeTopic("segment.ms", "1");
+    changeTopic("min.cleanable.dirty.ratio", "0");
+    changeTopic("delete.retention.ms", "0");
+  }
+
+  private void changeTopic(String key, String value) {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, scenario.partition.topic());
+    this.<IncrementalAlterConfigsResponseData>repeatUntilSuccess(
+        callback -> new AdminRequests(client, 4).changeConfig(topic, key, value, callback));
+    scenario.runForMillis(100);
+  }
+
+  /** The first of {@code brokerIds} leads afterwards. */
+  private void moveReplicas(Integer... brokerIds) {
+    this.<AlterPartitionReassignmentsResponseData>repeatUntilSuccess(
+        callback ->
+            new AdminRequests(client, 4)
+                .reassignPartition(scenario.partition, List.of(brokerIds), callback));
+    scenario.waitForIsr(Arrays.stream(brokerIds).mapToInt(Integer::intValue).toArray());
+    scenario.electLeaders(4, ElectionType.PREFERRED);
+    scenario.waitUntilConverged();
+    assertThat(scenario.waitForLeader()).isEqualTo(brokerIds[0]);
+  }
+
+  private void corruptValue(int brokerId, String value) {
+    SimulatedDisk disk = scenario.getDisk(brokerId);
+    for (String path : disk.listPaths()) {
+      int position = new String(disk.readDurableBytes(path), StandardCharsets.ISO_8859_1).indexOf(value);
+      if (path.contains("records/segment-") && position >= 0) {
+        disk.flipBit(path, position);
+      }
+    }
+  }
+
+  private List<String> readCommittedValues() {
+    ReadableLog log = scenario.getLog(scenario.waitForLeader());
+    var reader = new CommittedReader(client, scenario.partition, 300, log.getStartOffset());
+    while (reader.getNextOffset() < log.getEndOffset()) {
+      assertThat(log.getStableOffset()).isEqualTo(log.getEndOffset());
+      this.<FetchResponseData.PartitionData>repeatUntilSuccess(
+          callback -> reader.fetchValues(scenario.waitForLeader(), "", callback));
+    }
+    return reader.getValues();
+  }
+
+  private Pending<Outcome<FetchResponseData>> startFetch(int maxWaitMillis) {
+    var request =
+        new FetchRequestData()
+            .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+            .setMaxWaitMs(maxWaitMillis)
+            .setMinBytes(1)
+            .setTopics(
+                List.of(
+                    new FetchRequestData.FetchTopic()
+                        .setTopic(scenario.partition.topic())
+                        .setPartitions(
+                            List.of(new FetchRequestData.FetchPartition().setPartitionMaxBytes(1 << 20)))));
+    int leaderId = scenario.waitForLeader();
+    return scenario.startOperation(
+        callback -> client.sendRequest(leaderId, request, 12, FetchResponseData.class, callback));
+  }
+
+  private static FetchResponseData.PartitionData waitForPartition(
+      Pending<Outcome<FetchResponseData>> fetch) {
+    return fetch.waitForResult().getResult().responses().getFirst().partitions().getFirst();
+  }
+
+  private long listOffset(long timestampMillis, IsolationLevel isolationLevel) {
+    var request =
+        new ListOffsetsRequestData()
+            .setReplicaId(-1)
+            .setIsolationLevel(isolationLevel.id())
+            .setTopics(
+                List.of(
+                    new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(scenario.partition.topic())
+                        .setPartitions(
+                            List.of(
+                                new ListOffsetsRequestData.ListOffsetsPartition()
+                                    .setTimestamp(timestampMillis)))));
+    int leaderId = scenario.waitForLeader();
+    var result =
+        this.<ListOffsetsResponseData>repeatUntilSuccess(
+                callback ->
+                    client.sendRequest(leaderId, request, 8, ListOffsetsResponseData.class, callback))
+            .topics()
+            .getFirst()
+            .partitions()
+            .getFirst();
+    assertThat(result.errorCode()).isZero();
+    return result.offset();
+  }
+
+  private <T> T repeatUntilSuccess(Consumer<Consumer<Outcome<T>>> request) {
+    Outcome<T> outcome = scenario.callClient(request);
+    for (int attempt = 0; attempt < 20 && !outcome.isSuccess(); attempt++) {
+      scenario.runForMillis(200);
+      outcome = scenario.callClient(request);
+    }
+    assertThat(outcome.error()).isEqualTo(Errors.NONE);
+    return outcome.getResult();
+  }
+
+  /** A producer with {@code transaction.version=2}. */
+  private final class Producer {
+    private final TransactionRequests requests;
+    private ProducerIdentity identity;
+    private int nextSequence;
+
+    Producer(String transactionalId) {
+      requests = new TransactionRequests(client, transactionalId, true);
+      identity =
+          repeatUntilSuccess(
+              callback -> requests.initProducer(getCoordinatorId(), ProducerIdentity.NONE, 600_000, callback));
+    }
+
+    void writeValue(String value) {
+      TransactionReplicaTest.this.<Long>repeatUntilSuccess(
+          callback ->
+              requests.produceValue(
+                  scenario.waitForLeader(), identity, scenario.partition, nextSequence, value, callback));
+      nextSequence++;
+    }
+
+    void endTransaction(boolean isCommit) {
+      long producerId = identity.producerId();
+      identity =
+          repeatUntilSuccess(
+              callback -> requests.endTransaction(getCoordinatorId(), identity, isCommit, callback));
+      nextSequence = 0;
+      scenario.cluster.waitUntil(
+          "the marker is committed",
+          () ->
+              scenario.getLog(scenario.getState().leaderId()) instanceof PartitionLog log
+                  && log.findOpenTransaction(producerId) == null
+                  && log.getHighWatermark() == log.getEndOffset());
+    }
+
+    private int getCoordinatorId() {
+      return scenario.cluster.getCoordinatorId(requests.transactionalId());
+    }
+  }
+}
