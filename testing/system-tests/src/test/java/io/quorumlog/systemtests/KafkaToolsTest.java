@@ -4,9 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.launcher.Topology;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeProducersOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +87,44 @@ class KafkaToolsTest extends SharedClusterTest {
           .containsPattern("bank.*Ongoing.*transfers-0");
       runTool("TransactionsCommand", "forceTerminateTransaction --transactionalId bank");
       assertThatThrownBy(producer::commitTransaction).isInstanceOf(ProducerFencedException.class);
+    }
+  }
+
+  @Test
+  void describesProducersAndAbortsTransactionInOnePartition() throws Exception {
+    Clients.createTopic(cluster, "blocked", 1);
+    var partition = new TopicPartition("blocked", 0);
+    try (var producer = Clients.createProducer(cluster, Map.of("transactional.id", "stuck"));
+        Admin admin = Clients.createAdmin(cluster)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("blocked", "value")).get();
+
+      for (int brokerId = 1; brokerId <= 3; brokerId++) {
+        var options = new DescribeProducersOptions().brokerId(brokerId);
+        assertThat(
+                admin
+                    .describeProducers(List.of(partition), options)
+                    .partitionResult(partition)
+                    .get()
+                    .activeProducers())
+            .singleElement()
+            .matches(state -> state.currentTransactionStartOffset().equals(OptionalLong.of(0)));
+      }
+      runTool("TransactionsCommand", "find-hanging --broker-id 1");
+      runTool("TransactionsCommand", "abort --topic blocked --partition 0 --start-offset 0");
+
+      assertThat(runTool("TransactionsCommand", "describe-producers --topic blocked --partition 0"))
+          .containsPattern("\\d+\\s+None");
+      var committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
+      assertThat(
+              admin
+                  .listOffsets(Map.of(partition, OffsetSpec.latest()), committed)
+                  .partitionResult(partition)
+                  .get()
+                  .offset())
+          .isEqualTo(2);
+      producer.abortTransaction();
     }
   }
 

@@ -29,7 +29,8 @@ public final class CommittedReader {
     this(client, partition, maxBytes, 0);
   }
 
-  public CommittedReader(SimulatedClient client, TopicPartition partition, int maxBytes, long startOffset) {
+  public CommittedReader(
+      SimulatedClient client, TopicPartition partition, int maxBytes, long startOffset) {
     this.nextOffset = startOffset;
     this.client = client;
     this.partition = partition;

@@ -1,33 +1,33 @@
 package io.quorumlog.simulation.scenarios;
 
-import io.quorumlog.storage.ReadableLog;
-import io.quorumlog.simulation.client.AdminRequests;
-import io.quorumlog.simulated.SimulatedDisk;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
-import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
-import org.apache.kafka.common.message.DeleteRecordsResponseData;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.ElectionType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.coordinator.state.ProducerIdentity;
+import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.CommittedReader;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
 import io.quorumlog.simulation.client.TransactionRequests;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.ReadableLog;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,9 +42,10 @@ class TransactionReplicaTest {
               .setting("log.retention.check.interval.ms", 200)
               .setting("log.checkpoint.interval.ms", 200)
               .setting("log.scrub.interval.ms", 3000)
- .setting("log.index.interval.bytes", 64)
- .setting("log.cache.retention.ms", 0));
-  private final SimulatedClient client = scenario.cluster.createUncheckedClient(Duration.ofSeconds(3));
+              .setting("log.index.interval.bytes", 64)
+              .setting("log.cache.retention.ms", 0));
+  private final SimulatedClient client =
+      scenario.cluster.createUncheckedClient(Duration.ofSeconds(3));
 
   @BeforeEach
   void stopCheckingHistory() {
@@ -62,7 +63,9 @@ class TransactionReplicaTest {
 
     FetchResponseData.PartitionData expected = waitForPartition(waiting);
     assertThat(expected.lastStableOffset()).isEqualTo(2);
-    assertThat(expected.abortedTransactions()).singleElement().matches(aborted -> aborted.firstOffset() == 0);
+    assertThat(expected.abortedTransactions())
+        .singleElement()
+        .matches(aborted -> aborted.firstOffset() == 0);
     assertThat(waitForPartition(startFetch(0))).isEqualTo(expected);
     scenario.runForMillis(2000);
     List.of(1, 2, 3).forEach(scenario::crashAndFence);
@@ -106,7 +109,8 @@ class TransactionReplicaTest {
     producer.writeValue("second");
     producer.endTransaction(true);
     scenario.cluster.waitUntil(
-        "the markers are compacted", () -> ((PartitionLog) scenario.getLog(1)).getCompactedOffset() == 4);
+        "the markers are compacted",
+        () -> ((PartitionLog) scenario.getLog(1)).getCompactedOffset() == 4);
 
     scenario.startBrokers(3);
     scenario.waitUntilConverged();
@@ -190,7 +194,8 @@ class TransactionReplicaTest {
   private void corruptValue(int brokerId, String value) {
     SimulatedDisk disk = scenario.getDisk(brokerId);
     for (String path : disk.listPaths()) {
-      int position = new String(disk.readDurableBytes(path), StandardCharsets.ISO_8859_1).indexOf(value);
+      int position =
+          new String(disk.readDurableBytes(path), StandardCharsets.ISO_8859_1).indexOf(value);
       if (path.contains("records/segment-") && position >= 0) {
         disk.flipBit(path, position);
       }
@@ -219,7 +224,9 @@ class TransactionReplicaTest {
                     new FetchRequestData.FetchTopic()
                         .setTopic(scenario.partition.topic())
                         .setPartitions(
-                            List.of(new FetchRequestData.FetchPartition().setPartitionMaxBytes(1 << 20)))));
+                            List.of(
+                                new FetchRequestData.FetchPartition()
+                                    .setPartitionMaxBytes(1 << 20)))));
     int leaderId = scenario.waitForLeader();
     return scenario.startOperation(
         callback -> client.sendRequest(leaderId, request, 12, FetchResponseData.class, callback));
@@ -247,7 +254,8 @@ class TransactionReplicaTest {
     var result =
         this.<ListOffsetsResponseData>repeatUntilSuccess(
                 callback ->
-                    client.sendRequest(leaderId, request, 8, ListOffsetsResponseData.class, callback))
+                    client.sendRequest(
+                        leaderId, request, 8, ListOffsetsResponseData.class, callback))
             .topics()
             .getFirst()
             .partitions()
@@ -276,14 +284,21 @@ class TransactionReplicaTest {
       requests = new TransactionRequests(client, transactionalId, true);
       identity =
           repeatUntilSuccess(
-              callback -> requests.initProducer(getCoordinatorId(), ProducerIdentity.NONE, 600_000, callback));
+              callback ->
+                  requests.initProducer(
+                      getCoordinatorId(), ProducerIdentity.NONE, 600_000, callback));
     }
 
     void writeValue(String value) {
       TransactionReplicaTest.this.<Long>repeatUntilSuccess(
           callback ->
               requests.produceValue(
-                  scenario.waitForLeader(), identity, scenario.partition, nextSequence, value, callback));
+                  scenario.waitForLeader(),
+                  identity,
+                  scenario.partition,
+                  nextSequence,
+                  value,
+                  callback));
       nextSequence++;
     }
 
@@ -291,7 +306,8 @@ class TransactionReplicaTest {
       long producerId = identity.producerId();
       identity =
           repeatUntilSuccess(
-              callback -> requests.endTransaction(getCoordinatorId(), identity, isCommit, callback));
+              callback ->
+                  requests.endTransaction(getCoordinatorId(), identity, isCommit, callback));
       nextSequence = 0;
       scenario.cluster.waitUntil(
           "the marker is committed",

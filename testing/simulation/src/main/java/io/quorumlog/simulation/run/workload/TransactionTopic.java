@@ -1,6 +1,5 @@
 package io.quorumlog.simulation.run.workload;
 
-import io.quorumlog.simulation.replica.TransactionAgreement;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.harness.check.TransactionLedger;
@@ -14,11 +13,11 @@ import io.quorumlog.simulation.client.CommittedReader;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
 import io.quorumlog.simulation.client.TransactionRequests;
+import io.quorumlog.simulation.replica.TransactionAgreement;
 import io.quorumlog.simulation.run.plan.RunPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -27,7 +26,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.FetchResponseData;
 
 /**
