@@ -26,10 +26,28 @@ None of the rejected ones was built.
 - Reads now stop at an extent's end, because the replaced blocks still follow in the old segment.
 - `UNREADABLE_RANGE` hid `LOST_TAIL` in one field, which was harmless while only a reset cleared it. They are now separate.
 - A patch may be less compacted than its neighbors, so the next compaction maps the keys again from the patch on.
-- A follower with an intact leader still copies its whole log. Patching would be cheaper there too, but it would race with that copy.
+
+## Storing where the damage is
+
+The mark did not say where a log was damaged, so each repair read the whole log, and a follower with an intact leader copied all of it after the leader had read its own.
+One lost segment holds a block of nearly every partition, so it cost a broker's whole data three times. `UnreadableRanges` now stores offset ranges, and `RangeRepair` runs in every role.
+
+| Question | Options | Choice |
+|---|---|---|
+| What a failed read marks | The offset; its block; its extent | The extent. A read can fail in the middle of a block, whose index entry has no start offset and may be the damaged part, so a patch from that offset leaves damage behind |
+| Patches against the whole copy | Both race; the leader decides; the follower decides | The follower reports `patching`, and the leader waits. The follower ends the session when it is whole or gives up, so the two never overlap |
+| When a follower gives up | Never; only on a tombstone horizon; on any lasting refusal or many patches | The last. An uncommitted or diverged batch has no source either, and each patch costs a checkpoint and two extents that cannot be merged |
+| Damage that no read has met | Keep reading whole logs; leave it to the scrubber | Small logs are read whole. For large ones the scrubber continues after a marked range, where it used to skip the log |
+
+The ranges replace `unreadableEndOffset` and the follower's `damagedLeaderEpoch`. Three other fields looked like approximations of the same fact, and are not:
+
+- `hasFailedTailRead` says that a follower has copied up to the damage. An election may pass over the longest log only then. Derived from the ranges, it would do so before the readable records were copied.
+- `hasFoundTailDamage` lasts one leader epoch. A stored range would keep a tail whose bad sector has recovered from being verified, while the repair waits at an earlier range.
+- `rebuildFailureOffset` is where one read resumes a producer rebuild. A range would cost the read of an extent each second.
 
 ## Not done
 
 - Below its own tombstone horizon, a log takes nothing from a source with a [lower one](bugs/range-repair-across-tombstone-horizons.md).
 - Only checkpointed batches are patched. A damaged batch that never commits ends with the leader's resignation.
+- The time that ranges save on large logs was not measured.
 - The seeded runs corrupt one broker only, so merging is covered by `RangeRepairTest` and not by them.

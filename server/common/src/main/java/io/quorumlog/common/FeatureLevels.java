@@ -24,6 +24,9 @@ public final class FeatureLevels {
   /** The lowest level at which a checkpoint writes one segment for each class of logs. */
   public static final int SEGMENT_CLASSES = 6;
 
+  /** The lowest level at which a log stores where it is damaged. */
+  public static final int STORES_UNREADABLE_RANGES = 6;
+
   /** The lowest level whose listed deletions have topic ids. */
   public static final int DELETED_TOPIC_IDS = 6;
 

@@ -17,20 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** Followers that are behind, behind the log start, or damaged. */
 class CatchUpTest {
-  private final TestCluster cluster =
-      new TestCluster(
-          4,
-          3,
-          Map.of(
-              "log.cache.bytes",
-              "1048576",
-              "log.cache.retention.ms",
-              "0",
-              "log.checkpoint.bytes",
-              "262144",
-              "log.checkpoint.interval.ms",
-              "1000"));
-  private final PartitionId partition = cluster.createPartition(1, 2, 3);
+  private TestCluster cluster = createCluster(1 << 20);
+  private PartitionId partition = cluster.createPartition(1, 2, 3);
 
   @Test
   void rejoinsAllPartitionsUnderLoadWithoutStallingAppends() {
@@ -213,8 +201,15 @@ class CatchUpTest {
 
   @Test
   void resignsWhenElectedDuringRebuild() {
+    // The follower copies its whole log only if it needs many patches, of one chunk each.
+    cluster = createCluster(20_000);
+    partition = cluster.createPartition(1, 2, 3);
     appendToSegments();
     cluster.crashAndFence(3);
+    SimulatedDisk disk = cluster.getMachine(2).getDisk();
+    disk.listPaths().stream()
+        .filter(path -> path.contains("segment"))
+        .forEach(path -> disk.truncateFile(path, 100));
     damageSegments(2);
     cluster.simulator.waitUntil(
         "the rebuild starts", () -> cluster.getEventCount("log_reset") == 1);
@@ -254,6 +249,10 @@ class CatchUpTest {
   }
 
   /** Appends more than the cache holds, and waits for a checkpoint. */
+  private static TestCluster createCluster(int chunkBytes) {
+    return new TestCluster(4, 3, Map.of("log.cache.bytes", "1048576", "log.cache.retention.ms", "0", "log.checkpoint.bytes", "262144", "log.checkpoint.interval.ms", "1000", "replica.chunk.bytes", Integer.toString(chunkBytes)));
+  }
+
   private long[] appendToSegments() {
     long[] values = new long[200];
     for (int index = 0; index < values.length; index++) {

@@ -134,8 +134,17 @@ public interface PartitionLog extends ReadableLog {
    */
   void findReadableOffset(long fromOffset, LongConsumer callback);
 
-  /** Clears {@link #hasUnreadableRange}, after the caller has read the whole log. */
-  void markReadable();
+  /**
+   * Returns the lowest range that is marked as damaged, or {@link OffsetRange#ALL} if any offset
+   * may be. Requires {@link #hasUnreadableRange}.
+   */
+  OffsetRange getFirstUnreadableRange();
+
+  /**
+   * Unmarks {@code range}, which the caller has read. It is {@link OffsetRange#ALL}, or a result of
+   * {@link #getFirstUnreadableRange}.
+   */
+  void markReadable(OffsetRange range);
 
   /**
    * Starts to derive lost producer state from the log's own batches, which clears {@link

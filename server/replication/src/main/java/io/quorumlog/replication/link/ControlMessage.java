@@ -54,6 +54,7 @@ public sealed interface ControlMessage {
    *
    * @param unreadable whether its log must be copied again
    * @param damaged whether its log is unreadable or has lost its tail, so that it cannot be elected
+   * @param patching whether it is repairing its unreadable ranges, and ends the session afterwards
    * @param needsSnapshot whether it takes no batches without a state snapshot
    */
   @WireTag(2)
@@ -65,6 +66,7 @@ public sealed interface ControlMessage {
       long highWatermark,
       int caughtUpEpoch,
       boolean unreadable,
+      boolean patching,
       boolean damaged,
       boolean needsSnapshot)
       implements ControlMessage {}

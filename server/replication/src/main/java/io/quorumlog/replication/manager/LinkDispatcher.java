@@ -39,10 +39,6 @@ record LinkDispatcher(
 
   @Override
   public void handleReadRange(PeerLink link, ControlMessage.ReadRange request) {
-    PartitionReplica replica = replicas.get(request.partitionId());
-    if (replica != null) {
-      replica.handleRangeRequest(link.getPeer().getBrokerId());
-    }
     RangeRepair.serveRead(
         repairBudgets,
         () -> replicas.get(request.partitionId()),

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -244,7 +245,7 @@ public final class LeaderState implements PartitionLeader {
       LogVerification.findReadableEnd(
           services.repairBudgets(),
           log,
-          log.getHighWatermark(),
+          new OffsetRange(log.getHighWatermark(), endOffset),
           this::isReplicating,
           readableOffset -> completeTailVerification(endOffset, readableOffset >= endOffset));
     }

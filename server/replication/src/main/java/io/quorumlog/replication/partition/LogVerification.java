@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.storage.ReadableLog;
 import java.util.function.BooleanSupplier;
@@ -11,14 +12,16 @@ final class LogVerification {
   private final DiskReadBudget budget;
   private final ReadableLog log;
   private final long endOffset;
+  private final long stopOffset;
   private final BooleanSupplier stillNeeded;
   private final LongConsumer callback;
 
   private LogVerification(
-      DiskReadBudget budget, ReadableLog log, BooleanSupplier stillNeeded, LongConsumer callback) {
+      DiskReadBudget budget, ReadableLog log, long stopOffset, BooleanSupplier stillNeeded, LongConsumer callback) {
     this.budget = budget;
     this.log = log;
     this.endOffset = log.getEndOffset();
+    this.stopOffset = Math.min(stopOffset, endOffset);
     this.stillNeeded = stillNeeded;
     this.callback = callback;
   }
@@ -33,27 +36,27 @@ final class LogVerification {
     findReadableEnd(
         budgets,
         log,
-        log.getStartOffset(),
+        OffsetRange.ALL,
         stillNeeded,
         offset -> callback.accept(offset >= endOffset));
   }
 
   /**
-   * Reports the offset at which a read from {@code fromOffset} on fails, or else at least the
+   * Reports the offset at which a read of {@code range} fails, or else at least its end or the
    * present end offset, unless {@code stillNeeded} becomes false.
    */
   static void findReadableEnd(
       RepairBudgets budgets,
       ReadableLog log,
-      long fromOffset,
+      OffsetRange range,
       BooleanSupplier stillNeeded,
       LongConsumer callback) {
-    new LogVerification(budgets.scans(), log, stillNeeded, callback).readFrom(fromOffset);
+    new LogVerification(budgets.scans(), log, range.endOffset(), stillNeeded, callback).readFrom(range.startOffset());
   }
 
   private void readFrom(long offset) {
     long fromOffset = Math.max(offset, log.getStartOffset());
-    if (fromOffset >= Math.min(endOffset, log.getEndOffset())) {
+    if (fromOffset >= Math.min(stopOffset, log.getEndOffset())) {
       callback.accept(fromOffset);
       return;
     }

@@ -54,8 +54,6 @@ public final class PartitionReplica implements Replica {
   /** Whether the log has been a leader's, or a prefix of one, since this broker registered. */
   private boolean isReconciled;
 
-  /** The last epoch whose leader has asked this replica for a range that it cannot read. */
-  private int damagedLeaderEpoch = ReadableLog.NO_EPOCH;
 
   /** Whether {@link #admitFollowerRead} has succeeded, and its conditions have held since. */
   private boolean hasFollowerReaders;
@@ -395,11 +393,14 @@ public final class PartitionReplica implements Replica {
         && !services.divergedRecords().predatesUncleanElection(partitionId, earlierEpoch);
   }
 
-  public void handleRangeRequest(int peerId) {
-    if (peerId == state.leaderId()) {
-      damagedLeaderEpoch = state.leaderEpoch();
-      updateRepair();
-    }
+  /** Returns whether a leader should wait for this log's repair instead of replacing the log. */
+  boolean isPatching() {
+    return repair != null && !repair.needsWholeCopy() && !log.hasLostProducers();
+  }
+
+  /** Ends the follower's session, so that the next one reports that patches do not suffice. */
+  void requestWholeCopy() {
+    stopFollowing(false);
   }
 
   public void handleRangeData(int peerId, ControlMessage.RangeData data) {
@@ -408,10 +409,9 @@ public final class PartitionReplica implements Replica {
     }
   }
 
-  /** Clears the damage mark, after the whole log has been read. */
+  /** Called when the log has no unreadable range left. */
   void completeRepair() {
     stopRepair();
-    log.markReadable();
     hasFailedTailRead = false;
     services.scheduler().requestSync();
     stopFollowing(false);
@@ -459,19 +459,12 @@ public final class PartitionReplica implements Replica {
     return services.repairBudgets();
   }
 
-  /**
-   * An intact leader replaces a follower's whole log instead. A damaged one takes nothing from a
-   * follower that has removed fewer tombstones, so that follower must become intact and succeed it.
-   */
   private void updateRepair() {
     if (log.hasLostProducers() && producerRepair == null) {
       producerRepair = new ProducerRepair(environment, this);
       environment.loop().execute(producerRepair::checkProgress);
     }
-    if (!log.hasUnreadableRange()
-        || (state.leaderId() != environment.brokerId()
-            && state.leaderId() != PartitionState.NO_LEADER
-            && state.leaderEpoch() != damagedLeaderEpoch)) {
+    if (!log.hasUnreadableRange()) {
       stopRepair();
     } else if (repair == null) {
       repair = new RangeRepair(environment, services.peers(), this);

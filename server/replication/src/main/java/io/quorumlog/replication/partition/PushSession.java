@@ -29,6 +29,8 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     OPENING,
     /** Searches for an epoch that both logs contain. */
     PROBING,
+    /** The follower is patching its unreadable ranges, and will close this session. */
+    AWAITING_PATCHES,
     /** The follower's log is unreadable, and may be discarded once it has left the ISR. */
     AWAITING_REPAIR,
     /** Reads the leader's whole log before the follower discards its own. */
@@ -245,7 +247,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     if (!(answer instanceof ControlMessage.Start start)) {
       link.sendControl(answer);
     } else if (position.unreadable()) {
-      state = State.AWAITING_REPAIR;
+      state = position.patching() ? State.AWAITING_PATCHES : State.AWAITING_REPAIR;
       repairMatchOffset = start.matchOffset();
       follower.markFaulty();
     } else if (Reconciliation.discardsSharedRecords(position, start)

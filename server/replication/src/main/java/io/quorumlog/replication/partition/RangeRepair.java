@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Timing;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -18,21 +19,32 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes an unreadable log whole where no leader can replace it: on the leader itself, or while the
- * partition has no leader or a damaged one. It reads the log from its start and fills each
- * unreadable range from whichever replica can read it, so no replica needs to be intact and none
- * discards anything.
+ * Makes an unreadable log whole, in any role. It reads the marked ranges in turn, and fills what is
+ * unreadable from whichever replica can read it, so no replica needs to be intact and none discards
+ * anything (journal/range-repair.md).
  */
 public final class RangeRepair {
   private static final Logger LOG = LoggerFactory.getLogger(RangeRepair.class);
+
+  /** A log of at most this many replication chunks is read whole, which finds all its damage. */
+  private static final int MAX_WHOLE_READ_CHUNK_COUNT = 16;
+
+  /** Each patch costs a checkpoint, a file and two extents, so a follower with more is copied. */
+  private static final int MAX_FOLLOWER_PATCH_COUNT = 32;
+
+  /** The first refusal may be of batches that only the next checkpoint makes replaceable. */
+  private static final int MAX_FOLLOWER_FAILURE_COUNT = 2;
 
   private final ReplicationEnvironment environment;
   private final Peers peers;
   private final PartitionReplica replica;
   private final PartitionLog log;
-  private final PrefixCopy prefixCopy;
+  private PrefixCopy prefixCopy;
 
-  /** The log is readable below it. */
+  /** The marked range that is being read. */
+  private OffsetRange range;
+
+  /** {@link #range} is readable below it. */
   private long offset;
 
   /** What peers are asked for: {@link #offset}, or less during a {@link PrefixCopy}. */
@@ -48,6 +60,10 @@ public final class RangeRepair {
   private int reservedBytes;
 
   private int patchCount;
+
+  /** The rounds in a row in which no replica has supplied the batch at {@link #offset}. */
+  private int failureCount;
+
   private boolean isStopped;
 
   RangeRepair(ReplicationEnvironment environment, Peers peers, PartitionReplica replica) {
@@ -56,6 +72,8 @@ public final class RangeRepair {
     this.replica = replica;
     this.log = replica.getLog();
     this.prefixCopy = new PrefixCopy(log);
+    this.range = selectRange();
+    this.offset = range.startOffset();
   }
 
   /**
@@ -113,6 +131,17 @@ public final class RangeRepair {
     }
   }
 
+  /** Returns whether patches have failed or cost too much, so that an intact leader should copy. */
+  boolean needsWholeCopy() {
+    return patchCount >= MAX_FOLLOWER_PATCH_COUNT || failureCount >= MAX_FOLLOWER_FAILURE_COUNT;
+  }
+
+  private OffsetRange selectRange() {
+    return log.getSizeBytes() <= (long) MAX_WHOLE_READ_CHUNK_COUNT * environment.config().chunkBytes()
+        ? OffsetRange.ALL
+        : log.getFirstUnreadableRange();
+  }
+
   void stop() {
     isStopped = true;
     if (responseTimer != null) {
@@ -128,20 +157,15 @@ public final class RangeRepair {
       return;
     }
     offset = Math.max(offset, log.getStartOffset());
-    if (offset >= log.getEndOffset()) {
-      LOG.info(
-          "Partition {} is readable again after {} ranges were copied from other replicas",
-          replica.getPartitionId(),
-          patchCount);
-      environment.runtime().countEvent("replication.range_repair_completed");
-      replica.completeRepair();
+    long endOffset = Math.min(range.endOffset(), log.getEndOffset());
+    if (offset >= endOffset) {
+      completeRange();
       return;
     }
-    long endOffset = log.getEndOffset();
     LogVerification.findReadableEnd(
         replica.getRepairBudgets(),
         log,
-        offset,
+        new OffsetRange(offset, endOffset),
         () -> !isStopped,
         readableOffset -> {
           offset = readableOffset;
@@ -151,6 +175,24 @@ public final class RangeRepair {
             requestRange(offset);
           }
         });
+  }
+
+  private void completeRange() {
+    log.markReadable(range);
+    failureCount = 0;
+    if (log.hasUnreadableRange()) {
+      prefixCopy = new PrefixCopy(log);
+      range = selectRange();
+      offset = range.startOffset();
+      readNextRange();
+      return;
+    }
+    LOG.info(
+        "Partition {} is readable again after {} ranges were copied from other replicas",
+        replica.getPartitionId(),
+        patchCount);
+    environment.runtime().countEvent("replication.range_repair_completed");
+    replica.completeRepair();
   }
 
   void handleData(int peerId, ControlMessage.RangeData data) {
@@ -201,7 +243,10 @@ public final class RangeRepair {
       reserveAndAskNextPeer();
       return;
     }
-    patchCount++;
+    failureCount = 0;
+    if (++patchCount == MAX_FOLLOWER_PATCH_COUNT && !isStopped) {
+      replica.requestWholeCopy();
+    }
     prefixCopy.recordPatch(requestOffset, endOffset, sourceHorizon);
     if (endOffset < offset) {
       requestRange(endOffset);
@@ -259,6 +304,9 @@ public final class RangeRepair {
     }
     resizeReservation(0);
     environment.runtime().countEvent("replication.range_unavailable");
+    if (++failureCount == MAX_FOLLOWER_FAILURE_COUNT) {
+      replica.requestWholeCopy();
+    }
     environment.loop().schedule(Timing.POLL_INTERVAL_NANOS, this::readNextRange);
   }
 }

@@ -17,10 +17,11 @@ final class Reconciliation {
   }
 
   /**
-   * Describes the last epoch of a follower's {@code log} that is at or below {@code leaderEpoch}.
+   * Describes the last epoch of a follower's log that is at or below {@code leaderEpoch}.
    */
   static ControlMessage.Position describePosition(
-      long sessionId, PartitionLog log, int leaderEpoch) {
+      long sessionId, PartitionReplica replica, int leaderEpoch) {
+    PartitionLog log = replica.getLog();
     ReadableLog.EpochEnd epochEnd = log.findEpochEnd(leaderEpoch);
     return new ControlMessage.Position(
         sessionId,
@@ -30,6 +31,7 @@ final class Reconciliation {
         log.getHighWatermark(),
         log.getCaughtUpEpoch(),
         log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE,
+        replica.isPatching(),
         log.getDamage() != PartitionLog.Damage.NONE,
         log.needsSnapshot());
   }

@@ -133,7 +133,7 @@ final class CompactionJob implements CleanerJob {
     LogState log = context.state().logs.get(partitionId);
     long targetOffset =
         log == null ? 0 : log.findCompactionOffset(request.policy(), request.maxOffset());
-    if (log != null && log.hasUnreadableRange != compactsUnreadableLogs) {
+    if (log != null && log.hasUnreadableRange() != compactsUnreadableLogs) {
       owner.requestHandler().accept(partitionId, request);
     } else if (log != null && targetOffset > 0) {
       // The finished compactions must not wait while the keys of a large log are mapped.

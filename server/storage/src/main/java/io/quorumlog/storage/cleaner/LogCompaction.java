@@ -113,7 +113,7 @@ final class LogCompaction {
     this.lostSpillNumber = log.lostSpillNumber;
     this.policy = request.policy();
     this.request = request;
-    this.isLogUnreadable = log.hasUnreadableRange;
+    this.isLogUnreadable = log.hasUnreadableRange();
     this.firstOffset = log.findCompactionStartOffset();
     this.cleanExtents = log.listCompactableExtents().stream().filter(log::isExtentClean).toList();
     this.minMappedOffset = cleanExtents.isEmpty() ? 0 : cleanExtents.getLast().endOffset();
@@ -255,13 +255,7 @@ final class LogCompaction {
   /** Repeats the request, which may then compact the extents after that of {@code offset}. */
   private void handleDamage(long offset, DamagedDataException cause) {
     hasMetDamage = true;
-    log.markUnreadable(partitionId, cause);
-    log.unreadableEndOffset =
-        log.extents.stream()
-            .mapToLong(Extent::endOffset)
-            .filter(endOffset -> endOffset > offset)
-            .findFirst()
-            .orElse(offset);
+    log.markUnreadable(partitionId, offset, cause);
     owner.requestHandler().accept(partitionId, request);
   }
 
@@ -282,7 +276,7 @@ final class LogCompaction {
         && log.startOffset < targetOffset
         && !log.hasLostProducers()
         && !log.snapshot.isReceiving()
-        && log.hasUnreadableRange == isLogUnreadable;
+        && log.hasUnreadableRange() == isLogUnreadable;
   }
 
   private LogSlice readBatches(long fromOffset, long toOffset, int maxBytes) throws IOException {

@@ -98,7 +98,7 @@ final class ProducerRebuild implements CleanerJob {
       try {
         readBytes += addNextBatches(table);
       } catch (DamagedDataException e) {
-        log.markUnreadable(partitionId, e);
+        log.markUnreadable(partitionId, offset, e);
         if (!request.skipsUnreadableBatches()) {
           abortJob();
           return readBytes;

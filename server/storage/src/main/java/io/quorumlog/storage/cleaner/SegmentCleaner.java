@@ -254,7 +254,7 @@ public final class SegmentCleaner {
   }
 
   private JobKind classifyCompaction(@Nullable LogState log, CompactionRequest request) {
-    if (log != null && log.hasUnreadableRange) {
+    if (log != null && log.hasUnreadableRange()) {
       return JobKind.UNREADABLE_LOG_COMPACTION;
     }
     if (log == null || !log.isCompactionOverdue(request.policy())) {

@@ -146,7 +146,7 @@ final class SegmentUsage {
     if (log == null) {
       return false;
     }
-    log.markUnreadable(block.partitionId(), cause);
+    log.markUnreadable(block.partitionId(), unreadableBlock.endOffset() - 1, cause);
     unreadableBlocksBySegment.put(segment, unreadableBlock);
     unreadableSegments.add(segment);
     deadBytesBySegment.remove(segment);
@@ -193,7 +193,7 @@ final class SegmentUsage {
     for (var entries = unreadableBlocksBySegment.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<Segment, UnreadableBlock> entry = entries.next();
       LogState log = findReadingLog(entry.getKey(), entry.getValue());
-      if (log == null || !log.hasUnreadableRange) {
+      if (log == null || !log.hasUnreadableRange()) {
         staleSegments.add(entry.getKey());
         entries.remove();
       }

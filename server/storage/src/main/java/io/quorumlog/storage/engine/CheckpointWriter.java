@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.state.UnreadableRanges;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
@@ -91,9 +92,8 @@ final class CheckpointWriter {
       TombstoneState tombstones,
       SpillState spill,
       SnapshotState snapshot,
-      boolean hasUnreadableRange,
+      UnreadableRanges unreadable,
       boolean hasSkippedBatches,
-      long unreadableEndOffset,
       int lostSpillNumber,
       boolean hasExpiredProducers) {}
 
@@ -277,7 +277,7 @@ final class CheckpointWriter {
       FrameReader reader = new FrameReader(files, readBuffer);
       BatchMover.DamageHandler damageHandler =
           (partitionId, log, tailIndex, cause) -> {
-            log.markUnreadable(partitionId, cause);
+            log.markUnreadable(partitionId, log.tail.getEndOffset(tailIndex) - 1, cause);
             partitionsWithSkippedBatches.add(partitionId);
             WalFrame frame = WalFrame.findFrame(frames, log.tail.getPosition(tailIndex));
             if (frame != null) {
@@ -324,9 +324,8 @@ final class CheckpointWriter {
                     log.tombstones,
                     log.spill,
                     log.snapshot,
-                    log.hasUnreadableRange,
+                    log.unreadable,
                     partitionsWithSkippedBatches.contains(partitionId),
-                    log.unreadableEndOffset,
                     log.hasLostProducers() ? log.lostSpillNumber : 0,
                     partitionsWithExpiry.contains(partitionId))));
     segmentSet.removeUncoveredSegments(state.logs.values());

@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import java.util.function.BiConsumer;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.storage.LogSlice;
@@ -29,7 +31,7 @@ final class PartitionReader {
   private final WalBuffer cache;
   private final PartitionId partitionId;
   private final LogState state;
-  private final Consumer<String> onDamage;
+  private final BiConsumer<OffsetRange, String> onDamage;
 
   /** The checkpoint that the log's extents come from. */
   private int checkpointNumber;
@@ -49,14 +51,14 @@ final class PartitionReader {
   private long expiredEndOffset;
 
   /**
-   * @param onDamage receives the cause when a read finds damaged batches
+   * @param onDamage receives the range and the cause when a read finds damaged batches. A search by time reports {@link OffsetRange#ALL}
    */
   PartitionReader(
       WalLogStore store,
       WalBuffer cache,
       PartitionId partitionId,
       LogState state,
-      Consumer<String> onDamage) {
+      BiConsumer<OffsetRange, String> onDamage) {
     this.store = store;
     this.cache = cache;
     this.partitionId = partitionId;
@@ -126,7 +128,7 @@ final class PartitionReader {
                       : null);
             },
             error -> {
-              handleReadFailure(plannedResetCount, error);
+              handleReadFailure(plannedResetCount, state.locateDamage(fromOffset), error);
               callback.accept(null);
             });
   }
@@ -159,7 +161,7 @@ final class PartitionReader {
             maxBytes,
             onRead::accept,
             error -> {
-              handleReadFailure(plannedResetCount, error);
+              handleReadFailure(plannedResetCount, state.locateDamage(fromOffset), error);
               callback.accept(null);
             });
   }
@@ -231,7 +233,7 @@ final class PartitionReader {
     }
     searchTimestamp(
         TimestampScan.forDatedRecord(state, probeOffset),
-        state.hasUnreadableRange
+        state.hasUnreadableRange()
             ? new TimestampSearch.Found(probeOffset, 0, ReadableLog.NO_EPOCH)
             : new TimestampSearch.Failed(),
         result -> {
@@ -264,7 +266,7 @@ final class PartitionReader {
                 callback.accept(
                     resetCount == plannedResetCount ? result : new TimestampSearch.Failed()),
             error -> {
-              handleReadFailure(plannedResetCount, error);
+              handleReadFailure(plannedResetCount, OffsetRange.ALL, error);
               callback.accept(
                   error instanceof DamagedDataException && resetCount == plannedResetCount
                       ? resultIfDamaged
@@ -272,14 +274,14 @@ final class PartitionReader {
             });
   }
 
-  private void handleReadFailure(int plannedResetCount, IOException error) {
+  private void handleReadFailure(int plannedResetCount, OffsetRange range, IOException error) {
     // The mark after a device failure moves the leadership to a replica that can serve reads.
     if (!(error instanceof DamagedDataException || error instanceof DeviceFailureException)) {
       // The cause may be transient, such as the limit of open files, so it must not discard a
       // replica.
       LOG.warn("Cannot read partition {}: {}", partitionId, error.toString());
     } else if (resetCount == plannedResetCount) {
-      onDamage.accept(String.valueOf(error.getMessage()));
+      onDamage.accept(range, String.valueOf(error.getMessage()));
     }
   }
 }

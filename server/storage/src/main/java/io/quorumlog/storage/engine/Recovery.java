@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.state.UnreadableRanges;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -255,17 +256,15 @@ final class Recovery {
     boolean hasMarkedLog = false;
     for (Map.Entry<PartitionId, LogState> entry : state.logs.entrySet()) {
       LogState log = entry.getValue();
-      if (log.hasUnreadableRange) {
-        continue;
-      }
-      try {
-        checkExtents(log, damagedSegments);
-        checkTail(log, checkpoint, reader);
-      } catch (DamagedDataException e) {
-        log.markUnreadable(entry.getKey(), e);
+      boolean wasMarked = log.hasUnreadableRange();
+      UnreadableRanges previousRanges = log.unreadable;
+      markExtents(entry.getKey(), log, damagedSegments);
+      markTail(entry.getKey(), log, checkpoint, reader);
+      if (!wasMarked && log.hasUnreadableRange()) {
         runtime.countEvent("storage.unreadable_range_found");
-        hasMarkedLog = true;
       }
+      hasMarkedLog |=
+          !previousRanges.hasUnlocatedDamage() && !log.unreadable.equals(previousRanges);
     }
     return hasMarkedLog;
   }
@@ -281,30 +280,38 @@ final class Recovery {
     }
   }
 
-  private static void checkExtents(LogState log, List<Segment> damagedSegments)
-      throws DamagedDataException {
+  private static void markExtents(
+      PartitionId partitionId, LogState log, List<Segment> damagedSegments) {
     for (Segment segment : damagedSegments) {
       for (Extent extent : log.extents) {
         if (extent.endOffset() > log.startOffset && segment.overlapsExtent(extent)) {
-          throw new DamagedDataException(
-              segment.getFileName() + " is missing or truncated, or cannot be opened");
+          var cause =
+              new DamagedDataException(
+                  segment.getFileName() + " is missing or truncated, or cannot be opened");
+          log.markUnreadable(partitionId, extent.endOffset() - 1, cause);
         }
       }
     }
   }
 
-  private static void checkTail(LogState log, Checkpoint checkpoint, FrameReader reader)
+  /** Stops at the first damage, because each read of a bad sector takes seconds. */
+  private static void markTail(
+      PartitionId partitionId, LogState log, Checkpoint checkpoint, FrameReader reader)
       throws IOException {
     int copiedCount = log.tail.countBatchesBefore(checkpoint.walStart().position());
-    for (int index = 0; index < copiedCount; index++) {
+    for (int index = 0; index < copiedCount && !log.hasUnreadableRange(); index++) {
       long position = log.tail.getPosition(index);
       int sizeBytes = log.tail.getSizeBytes(index);
       WalFrame frame = WalFrame.findFrame(checkpoint.tailFrames(), position);
-      if (frame == null || position + sizeBytes > frame.getEndPosition()) {
-        throw new DamagedDataException(
-            "no tail frame holds sizeBytes=%d at position=%d".formatted(sizeBytes, position));
+      try {
+        if (frame == null || position + sizeBytes > frame.getEndPosition()) {
+          throw new DamagedDataException(
+              "no tail frame holds sizeBytes=%d at position=%d".formatted(sizeBytes, position));
+        }
+        reader.readRange(frame, position, sizeBytes, 0, ByteBuffer.allocate(sizeBytes), 0);
+      } catch (DamagedDataException e) {
+        log.markUnreadable(partitionId, log.tail.getEndOffset(index) - 1, e);
       }
-      reader.readRange(frame, position, sizeBytes, 0, ByteBuffer.allocate(sizeBytes), 0);
     }
   }
 

@@ -148,7 +148,7 @@ final class Scrubber {
       schedulePass(Long.MAX_VALUE);
       return;
     }
-    PartitionLog log = entry.getValue();
+    WalPartitionLog log = entry.getValue();
     long offset = entry.getKey().equals(position.partitionId()) ? position.offset() : 0;
     setPosition(new Position(position.passStartMillis(), entry.getKey(), offset));
     if (Math.max(offset, log.getStartOffset()) < log.getHighWatermark()) {
@@ -159,7 +159,7 @@ final class Scrubber {
     }
   }
 
-  private void readRange(PartitionLog log, long fromOffset, long toOffset) {
+  private void readRange(WalPartitionLog log, long fromOffset, long toOffset) {
     if (isClosed) {
       return;
     }
@@ -173,10 +173,11 @@ final class Scrubber {
           int sizeBytes = slice == null ? 0 : slice.getSizeBytes();
           long delayNanos =
               TimeUnit.SECONDS.toNanos(Math.max(sizeBytes, MIN_CHARGED_BYTES)) / bytesPerSecond;
-          if (slice == null || sizeBytes == 0 || slice.getEndOffset() >= toOffset) {
+          // A repair reads only the marked ranges, so the pass continues after one.
+          long nextOffset = slice == null ? log.findUnreadableEnd(offset) : slice.getEndOffset();
+          if (nextOffset <= offset || nextOffset >= toOffset) {
             loop.schedule(delayNanos, this::startNextLog);
           } else {
-            long nextOffset = slice.getEndOffset();
             loop.schedule(delayNanos, () -> readRange(log, nextOffset, toOffset));
           }
         });

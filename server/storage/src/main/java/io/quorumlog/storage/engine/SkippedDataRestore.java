@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.state.UnreadableRanges;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -207,8 +208,9 @@ final class SkippedDataRestore {
       try {
         bytes = reader.readBatch(batch.frame(), batch.position(), batch.sizeBytes());
       } catch (DamagedDataException e) {
-        hasNewMarks |= !log.hasUnreadableRange;
-        log.markUnreadable(batch.partitionId(), e);
+        UnreadableRanges previousRanges = log.unreadable;
+        log.markUnreadable(batch.partitionId(), batch.endOffset() - 1, e);
+        hasNewMarks |= !log.unreadable.equals(previousRanges);
         unreadableBatches.add(batch);
         continue;
       }
@@ -250,7 +252,7 @@ final class SkippedDataRestore {
       return false;
     }
     if (batch.endOffset() > log.getCheckpointedOffset()) {
-      return log.hasUnreadableRange;
+      return log.hasUnreadableRange();
     }
     try {
       segmentReader.readBatches(
@@ -321,7 +323,8 @@ final class SkippedDataRestore {
                 !state.hasUnacknowledgedLoss
                     && log.startOffset == log.endOffset
                     && log.caughtUpEpoch == ReadableLog.NO_EPOCH);
-    Set<PartitionId> unreadableIds = findPartitionIds(log -> log.hasUnreadableRange);
+    Map<PartitionId, UnreadableRanges> rangesById = new HashMap<>();
+    state.logs.forEach((id, log) -> rangesById.put(id, log.unreadable));
     setLostTails(
         isUnchanged.and(Predicate.not(Set.copyOf(suffix.incompletePartitionIds())::contains)),
         false);
@@ -339,7 +342,7 @@ final class SkippedDataRestore {
     boolean hasOtherLoss = suffix.hasOtherLoss() || hasLaterLoss;
     setLostTails(isUnchanged.and(id -> hasOtherLoss || possiblyResetIds.contains(id)), true);
     // A repair among the entries proves nothing about damage that was found after them.
-    state.logs.forEach((id, log) -> log.hasUnreadableRange |= unreadableIds.contains(id));
+    state.logs.forEach((id, log) -> log.unreadable = log.unreadable.addAll(rangesById.getOrDefault(id, UnreadableRanges.NONE)));
     return true;
   }
 

@@ -1,5 +1,8 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.storage.state.UnreadableRanges;
+import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -208,7 +211,7 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public boolean hasUnreadableRange() {
-    return state.hasUnreadableRange;
+    return state.hasUnreadableRange();
   }
 
   @Override
@@ -454,16 +457,34 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
-  public void markReadable() {
-    if (state.hasUnreadableRange) {
-      applyMutation(WalEntry.Type.REPAIRED, 0);
-      repairPosition = wal.getAppendedPosition();
+  public OffsetRange getFirstUnreadableRange() {
+    return state.unreadable.hasUnlocatedDamage() || store.getFeatureLevel() < FeatureLevels.STORES_UNREADABLE_RANGES
+        ? OffsetRange.ALL
+        : state.unreadable.ranges().getFirst();
+  }
+
+  @Override
+  public void markReadable(OffsetRange range) {
+    if (!state.hasUnreadableRange()) {
+      return;
     }
+    if (range.equals(OffsetRange.ALL)) {
+      applyMutation(WalEntry.Type.REPAIRED, 0);
+    } else {
+      applyRangeMutation(WalEntry.Type.REPAIRED_OFFSETS, range);
+    }
+    repairPosition = wal.getAppendedPosition();
+  }
+
+  /** Returns the end of the marked range that contains {@code offset}, or -1. */
+  long findUnreadableEnd(long offset) {
+    OffsetRange range = state.unreadable.findRange(offset);
+    return range == null ? -1 : range.endOffset();
   }
 
   @Override
   public void requestProducerRebuild(boolean skipsUnreadableBatches) {
-    if (state.hasLostProducers() && (skipsUnreadableBatches || !state.hasUnreadableRange)) {
+    if (state.hasLostProducers() && (skipsUnreadableBatches || !state.hasUnreadableRange())) {
       store
           .getCheckpointer()
           .requestProducerRebuild(partitionId, state.lostSpillNumber, skipsUnreadableBatches);
@@ -587,11 +608,12 @@ final class WalPartitionLog implements PartitionLog {
             tail.findBatch(state.getCheckpointedOffset()),
             tail.countBatchesBefore(store.getCheckpointer().getMinCachedPosition())));
     // A verification during the checkpoint has read the WAL, not the placeholders that replace it.
-    if (stored.hasSkippedBatches()
-        || (stored.hasUnreadableRange()
-            && repairPosition <= result.checkpoint().walStart().position())) {
-      markUnreadable("a checkpoint could not copy them");
-      state.unreadableEndOffset = stored.unreadableEndOffset();
+    if (stored.hasSkippedBatches() || repairPosition <= result.checkpoint().walStart().position()) {
+      String cause = "a checkpoint could not copy them";
+      stored.unreadable().ranges().forEach(range -> markUnreadable(range, cause));
+      if (stored.unreadable().hasUnlocatedDamage()) {
+        markUnreadable(OffsetRange.ALL, cause);
+      }
     }
     return producers.applyCheckpoint(stored, result);
   }
@@ -621,15 +643,37 @@ final class WalPartitionLog implements PartitionLog {
         && state.tombstones.pendingOffset() <= topicPolicy.agreedOffset();
   }
 
-  private void markUnreadable(String cause) {
-    if (!state.hasUnreadableRange) {
+  private void markUnreadable(OffsetRange range, String cause) {
+    boolean wasMarked = state.hasUnreadableRange();
+    boolean isLocated = !range.equals(OffsetRange.ALL);
+    // A search that fails in a marked log has most likely met the known damage.
+    if (isLocated ? state.unreadable.addRange(range).equals(state.unreadable) : wasMarked) {
+      return;
+    }
+    if (isLocated && store.getFeatureLevel() >= FeatureLevels.STORES_UNREADABLE_RANGES) {
+      applyRangeMutation(WalEntry.Type.UNREADABLE_OFFSETS, range);
+    } else {
+      if (!state.unreadable.hasUnlocatedDamage()) {
+        applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
+      }
+      state.unreadable = state.unreadable.addRange(range);
+    }
+    if (wasMarked) {
+      wal.requestSync();
+    } else {
       LOG.error(
-          "Partition {} has unreadable batches and must be copied from another replica: {}",
+          "Partition {} has unreadable batches in {}, which must be copied from another replica: {}",
           partitionId,
+          range,
           cause);
-      applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
       store.reportDamage(partitionId);
     }
+  }
+
+  private void applyRangeMutation(WalEntry.Type type, OffsetRange range) {
+    markStored();
+    wal.appendRangeEntry(type, partitionId, range);
+    state.applyRangeEntry(type, range);
   }
 
   private void markStored() {

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
@@ -81,6 +82,9 @@ public final class EntryReplay implements AutoCloseable {
             .applySnapshotChunk(
                 SnapshotChunk.CODEC.decodeFully(entries.slice(payloadIndex, payloadBytes)),
                 nowMillis);
+      } else if (type == WalEntry.Type.UNREADABLE_OFFSETS || type == WalEntry.Type.REPAIRED_OFFSETS) {
+        long startOffset = entries.getLong(entryIndex + WalEntry.VALUE);
+        queue.log().applyRangeEntry(type, new OffsetRange(startOffset, entries.getLong(payloadIndex)));
       } else if (type == WalEntry.Type.DELETED_BATCH && payloadBytes == BatchHeader.SIZE_BYTES) {
         queue.log().applyDeletedBatch(entries, payloadIndex, nowMillis);
       }

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class LogState {
   private static final Logger LOG = LoggerFactory.getLogger(LogState.class);
 
-  /** The stored form. {@code tailFields} are those of {@link TailIndex}. */
+  /** The stored form. {@code tailFields} are those of {@link TailIndex}. {@code hasUnreadableRange} without {@code unreadableRanges} is unlocated damage. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared; the array is the stored form.
   public record Stored(
       PartitionId partitionId,
@@ -47,7 +48,8 @@ public final class LogState {
       long lastGapEndOffset,
       @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) @Nullable SnapshotState snapshot,
       @Since(FeatureLevels.STORES_STATE_SNAPSHOTS)
-          TransactionTable.@Nullable Stored transactions) {}
+          TransactionTable.@Nullable Stored transactions,
+@Since(value = FeatureLevels.STORES_UNREADABLE_RANGES, ignorable = true) List<OffsetRange> unreadableRanges) {}
 
   public long startOffset;
   public long endOffset;
@@ -57,11 +59,7 @@ public final class LogState {
   /** See {@link PartitionLog#hasLostTail}. */
   public boolean hasLostTail;
 
-  /** See {@link PartitionLog#hasUnreadableRange}. */
-  public boolean hasUnreadableRange;
-
-  /** The end of the last extent in which a compaction has met damage. It is not stored. */
-  public long unreadableEndOffset;
+  public UnreadableRanges unreadable = UnreadableRanges.NONE;
 
   /** Where a bad sector has stopped a rebuild of the producers, or -1. It is not stored. */
   public long rebuildFailureOffset = -1;
@@ -108,7 +106,10 @@ public final class LogState {
     state.highWatermark = stored.highWatermark();
     state.caughtUpEpoch = stored.caughtUpEpoch();
     state.hasLostTail = stored.hasLostTail();
-    state.hasUnreadableRange = stored.hasUnreadableRange();
+    if (stored.hasUnreadableRange()) {
+      state.unreadable =
+          new UnreadableRanges(stored.unreadableRanges(), stored.unreadableRanges().isEmpty());
+    }
     state.lostSpillNumber = stored.lostSpillNumber();
     state.epochs = new EpochHistory(stored.epochs());
     state.producers = new ProducerTable(stored.producers());
@@ -134,7 +135,7 @@ public final class LogState {
         highWatermark,
         caughtUpEpoch,
         hasLostTail,
-        hasUnreadableRange,
+        hasUnreadableRange(),
         lostSpillNumber,
         epochs.copyEpochs(),
         spill,
@@ -146,7 +147,13 @@ public final class LogState {
         inheritedHorizon,
         lastGapEndOffset,
         snapshot.equals(SnapshotState.NONE) ? null : snapshot,
-        transactions == null ? null : transactions.toStored());
+        transactions == null ? null : transactions.toStored(),
+unreadable.hasUnlocatedDamage() ? List.of() : unreadable.ranges());
+  }
+
+  /** See {@link PartitionLog#hasUnreadableRange}. */
+  public boolean hasUnreadableRange() {
+    return !unreadable.isEmpty();
   }
 
   /** See {@link ReadableLog#getStableOffset}. */
@@ -210,7 +217,7 @@ public final class LogState {
 
   /** See {@link PartitionLog#getDamage}. */
   public Damage getDamage() {
-    if (hasUnreadableRange || hasLostProducers()) {
+    if (hasUnreadableRange() || hasLostProducers()) {
       return Damage.UNREADABLE_RANGE;
     }
     return hasLostTail ? Damage.LOST_TAIL : Damage.NONE;
@@ -333,11 +340,8 @@ public final class LogState {
         hasLostTail = false;
       }
       case LOST_TAIL -> hasLostTail = true;
-      case UNREADABLE_RANGE -> hasUnreadableRange = true;
-      case REPAIRED -> {
-        hasUnreadableRange = false;
-        unreadableEndOffset = 0;
-      }
+      case UNREADABLE_RANGE -> unreadable = unreadable.addRange(OffsetRange.ALL);
+      case REPAIRED -> unreadable = UnreadableRanges.NONE;
       case LOST_PRODUCERS -> lostSpillNumber = Math.max(lostSpillNumber, (int) value);
       case SNAPSHOT_START -> {
         clearProducers();
@@ -345,7 +349,7 @@ public final class LogState {
         snapshot = new SnapshotState(SnapshotState.Phase.RECEIVING, value);
       }
       case SNAPSHOT_ABANDONED -> abandonSnapshot();
-      case DELETED_BATCH, SNAPSHOT_CHUNK -> {}
+      case DELETED_BATCH, SNAPSHOT_CHUNK, UNREADABLE_OFFSETS, REPAIRED_OFFSETS -> {}
       case DELETE, LOSS_ACKNOWLEDGED, FEATURE_LEVEL ->
           throw new InvariantViolationException(
               "entry type=%s applies to the store, not to a log".formatted(type));
@@ -371,11 +375,11 @@ public final class LogState {
    * compacted extents.
    */
   public long findCompactionStartOffset() {
-    return hasUnreadableRange
+    return hasUnreadableRange()
         ? extents.stream()
             .filter(Extent::isCompacted)
             .mapToLong(Extent::endOffset)
-            .reduce(unreadableEndOffset, Math::max)
+            .reduce(Math.min(unreadable.getEndOffset(), getCheckpointedOffset()), Math::max)
         : 0;
   }
 
@@ -392,7 +396,7 @@ public final class LogState {
    * writes patch extents, so their keys are mapped for the earlier records once those are readable.
    */
   public boolean isExtentClean(Extent extent) {
-    return hasUnreadableRange ? extent.firstCheckpoint() < 0 : extent.isCompacted();
+    return hasUnreadableRange() ? extent.firstCheckpoint() < 0 : extent.isCompacted();
   }
 
   /**
@@ -427,11 +431,11 @@ public final class LogState {
     boolean isDue =
         (dirtyBytes > 0 && dirtyBytes >= policy.minDirtyRatio() * (cleanBytes + dirtyBytes))
             || (dirtyBytes > 0 && isOverdue)
-            || (!hasUnreadableRange && tombstones.findExpiredOffset(policy) > 0);
+            || (!hasUnreadableRange() && tombstones.findExpiredOffset(policy) > 0);
     boolean awaitsRepair =
         hasLostProducers()
             || snapshot.isReceiving()
-            || (hasUnreadableRange && !policy.skipsUnreadableRanges());
+            || (hasUnreadableRange() && !policy.skipsUnreadableRanges());
     return isDue
             && !awaitsRepair
             && targetOffset > Math.max(startOffset, findCompactionStartOffset())
@@ -479,11 +483,41 @@ public final class LogState {
                 policy.maxNowMillis() - policy.getCheckpointDelayMillis());
   }
 
-  public void markUnreadable(PartitionId partitionId, DamagedDataException cause) {
-    if (!hasUnreadableRange) {
-      LOG.error("Partition {} has unreadable batches: {}", partitionId, cause.getMessage());
-      applyEntry(WalEntry.Type.UNREADABLE_RANGE, 0);
+  /**
+   * Returns the range to mark for a failure at {@code offset}: its extent, because neither end of a
+   * damaged block is known, or else its batch.
+   */
+  public OffsetRange locateDamage(long offset) {
+    OffsetRange knownRange = unreadable.findRange(offset);
+    if (knownRange != null) {
+      // The last extent keeps growing by merges, and its range must not grow with each failure.
+      return knownRange;
     }
+    for (Extent extent : extents) {
+      if (offset < extent.endOffset()) {
+        return new OffsetRange(Math.min(offset, extent.startOffset()), extent.endOffset());
+      }
+    }
+    int index = tail.findBatch(offset);
+    return index < tail.getBatchCount()
+        ? new OffsetRange(tail.getPreviousEndOffset(index), tail.getEndOffset(index))
+        : OffsetRange.ALL;
+  }
+
+  /** Marks the damage at {@code offset} without a WAL entry, for the next checkpoint. */
+  public void markUnreadable(PartitionId partitionId, long offset, DamagedDataException cause) {
+    if (!hasUnreadableRange()) {
+      LOG.error("Partition {} has unreadable batches: {}", partitionId, cause.getMessage());
+    }
+    unreadable = unreadable.addRange(locateDamage(offset));
+  }
+
+  /** Applies a WAL entry of {@code type} that has an offset range. */
+  public void applyRangeEntry(WalEntry.Type type, OffsetRange range) {
+    unreadable =
+        type == WalEntry.Type.UNREADABLE_OFFSETS
+            ? unreadable.addRange(range)
+            : unreadable.removeRange(range);
   }
 
   private void resetTo(long offset) {
@@ -492,8 +526,7 @@ public final class LogState {
     highWatermark = offset;
     caughtUpEpoch = ReadableLog.NO_EPOCH;
     hasLostTail = getDamage() != Damage.NONE;
-    hasUnreadableRange = false;
-    unreadableEndOffset = 0;
+    unreadable = UnreadableRanges.NONE;
     epochs = new EpochHistory(List.of());
     clearProducers();
     snapshot = SnapshotState.NONE;

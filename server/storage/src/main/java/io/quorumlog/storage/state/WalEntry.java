@@ -23,7 +23,7 @@ public final class WalEntry {
   /** The partition of an entry that concerns the whole store. */
   public static final PartitionId NO_PARTITION = new PartitionId(new UUID(0, 0), -1);
 
-  /** The kinds of entries. Only three have a payload. The codes are stored. */
+  /** The kinds of entries. The codes are stored. */
   public enum Type {
     /** The payload is one record batch, and the value is the high watermark before it. */
     BATCH(1),
@@ -47,6 +47,10 @@ public final class WalEntry {
     /** The payload is one {@link SnapshotChunk}. */
     SNAPSHOT_CHUNK(16),
     SNAPSHOT_ABANDONED(17),
+    /** The value is the start of a damaged offset range, and the payload its end (int64). */
+    UNREADABLE_OFFSETS(24),
+    /** Removes a range, in the layout of {@link #UNREADABLE_OFFSETS}. */
+    REPAIRED_OFFSETS(25),
     /**
      * The value is the feature level of the later entries and files. A release without that level
      * stops here.

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.wal;
 
+import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -109,6 +110,11 @@ public final class WriteAheadLog {
   public void appendPayload(WalEntry.Type type, PartitionId partitionId, ByteBuf payload) {
     appendHeader(type, partitionId, 0, payload.readableBytes());
     buffer.appendBytes(payload, payload.readerIndex(), payload.readableBytes());
+  }
+
+  public void appendRangeEntry(WalEntry.Type type, PartitionId partitionId, OffsetRange range) {
+    appendHeader(type, partitionId, range.startOffset(), Long.BYTES);
+    buffer.appendBytes(Unpooled.copyLong(range.endOffset()), 0, Long.BYTES);
   }
 
   public WalBuffer getBuffer() {

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -130,7 +131,7 @@ class CompactionIsolationTest {
 
     harness.disk.clearBadSectors(damagedPath);
     harness.restartAfterPowerLoss();
-    harness.openLog(0).markReadable();
+    harness.openLog(0).markReadable(OffsetRange.ALL);
     harness.waitForCheckpoint();
 
     assertThat(readOffsets(0)).containsExactly(0L, 1L, 2L, 12L);
@@ -159,7 +160,7 @@ class CompactionIsolationTest {
     compactWhileDue(policy);
     harness.disk.clearBadSectors(damagedPath);
     assertThat(readOffsets(0)).containsExactly(0L, 1L, 3L);
-    harness.openLog(0).markReadable();
+    harness.openLog(0).markReadable(OffsetRange.ALL);
     compactWhileDue(policy);
     assertThat(readOffsets(0)).containsExactly(1L, 3L);
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,7 +73,7 @@ class DamageIsolationTest {
     harness.disk.clearBadSectors(segmentPath);
 
     harness.assertContents(0, batches);
-    harness.openLog(0).markReadable();
+    harness.openLog(0).markReadable(OffsetRange.ALL);
     harness.waitForCheckpoint();
     harness.waitForCheckpoint();
     assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).doesNotContain(segmentPath);
@@ -96,7 +97,7 @@ class DamageIsolationTest {
 
     harness.assertContents(0, batches);
     assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
-    harness.openLog(0).markReadable();
+    harness.openLog(0).markReadable(OffsetRange.ALL);
     harness.waitForCheckpoint();
     harness.waitForCheckpoint();
     assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).doesNotContain(segmentPath);
@@ -186,7 +187,7 @@ class DamageIsolationTest {
     PartitionLog log = harness.openLog(0);
     harness.<Long>waitForResult(
         callback -> log.patchRange(1, batches.get(1).encode(), 0, 0, callback::accept));
-    log.markReadable();
+    log.markReadable(OffsetRange.ALL);
 
     harness.store.deleteLog(StoreHarness.getPartitionId(1));
     harness.waitForCheckpoint();

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,7 +67,7 @@ class DamagedInodeTest {
     assertThat(log.hasUnreadableRange()).isTrue();
     harness.<Long>waitForResult(
         callback -> log.patchRange(0, TestBatch.encodeAll(batches), 0, 0, callback::accept));
-    log.markReadable();
+    log.markReadable(OffsetRange.ALL);
     deleteOtherLog();
     assertThat(harness.disk.listPaths()).contains(segmentPath).doesNotContain(laterPath);
     harness.restartAfterPowerLoss();

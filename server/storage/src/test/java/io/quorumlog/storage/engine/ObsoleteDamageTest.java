@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.storage.TestBatch;
@@ -25,7 +26,7 @@ class ObsoleteDamageTest {
     harness.<Long>waitForResult(
         callback ->
             harness.openLog(0).patchRange(1, batches.get(1).encode(), 0, 0, callback::accept));
-    harness.openLog(0).markReadable();
+    harness.openLog(0).markReadable(OffsetRange.ALL);
     harness.waitForCheckpoint();
 
     harness.restartAfterPowerLoss();

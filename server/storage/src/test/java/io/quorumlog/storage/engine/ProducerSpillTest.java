@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -322,7 +323,7 @@ class ProducerSpillTest {
   void keepsLossOfProducersUntilTheyAreRebuilt() {
     runProducers(100);
     loseProducerFiles();
-    harness.openLog(0).markReadable();
+    harness.openLog(0).markReadable(OffsetRange.ALL);
     harness.syncStore();
     harness.restartAfterPowerLoss();
     assertThat(harness.openLog(0).hasLostProducers()).isTrue();

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -261,7 +262,7 @@ class ReadOutageTest {
         "the checkpoint writes its segment",
         () -> !harness.listPaths(FileNames.SEGMENT_PREFIX).isEmpty());
 
-    harness.openLog(0).markReadable();
+    harness.openLog(0).markReadable(OffsetRange.ALL);
     harness.waitForCheckpoint();
 
     assertThat(harness.openLog(0).hasUnreadableRange()).isTrue();
@@ -271,7 +272,7 @@ class ReadOutageTest {
   @ValueSource(booleans = {false, true})
   void restoresSkippedBatchesOfLogWithoutMark(boolean restartsDuringFault) {
     List<TestBatch> batches = skipBatchAtCheckpoint(3, 100);
-    harness.openLog(0).markReadable();
+    harness.openLog(0).markReadable(OffsetRange.ALL);
     harness.syncStore();
     if (restartsDuringFault) {
       harness.restartAfterPowerLoss();
@@ -419,7 +420,7 @@ class ReadOutageTest {
     String walPath = harness.listPaths(FileNames.WAL_PREFIX).getLast();
     harness.appendSynced(0, 1, 40_000);
     ((WalPartitionLog) harness.openLog(0)).applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
-    harness.openLog(0).markReadable();
+    harness.openLog(0).markReadable(OffsetRange.ALL);
     harness.syncStore();
     harness.disk.markBadSector(walPath, 20_000);
     harness.listPaths(FileNames.SEGMENT_PREFIX).forEach(harness::deleteFile);

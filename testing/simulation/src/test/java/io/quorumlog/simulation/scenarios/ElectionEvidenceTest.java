@@ -35,7 +35,8 @@ class ElectionEvidenceTest {
   void doesNotReplaceDisconnectedLeaderWithHalfCopiedReplica(boolean isDamagedAgain) {
     produceWithoutBroker3();
     scenario.crashAndFence(2);
-    recovery.truncateSegment(2, VALUES.getFirst());
+    // Less damage would be patched, without a reset.
+    recovery.truncateAllSegments(2);
     scenario.startBrokers(2);
     scenario.waitForEvent("replication.log_reset");
     cutLeaderOffDuringCopy(2);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No replica is intact, but every record is readable on one of them. */
+/** Replicas are damaged, but every record is readable on one of them. */
 class RangeRepairTest {
   private static final List<String> VALUES = Scenario.createValues("value", 300);
 
@@ -75,6 +75,29 @@ class RangeRepairTest {
     scenario.startStoppedNodes();
 
     assertAllReplicasAreRepaired();
+  }
+
+  @Test
+  void patchesFollowerOfIntactLeaderWithoutCopyingItsLog() {
+    stopBrokers(2);
+    corruptValue(2, 100);
+    corruptValue(2, 290);
+    scenario.startStoppedNodes();
+
+    assertAllReplicasAreRepaired();
+    assertThat(scenario.getEventCount("replication.log_reset")).isZero();
+  }
+
+  @Test
+  void copiesWholeLogOfFollowerThatNeedsTooManyPatches() {
+    stopBrokers(2);
+    for (int index = 0; index < VALUES.size(); index += 2) {
+      corruptValue(2, index);
+    }
+    scenario.startStoppedNodes();
+
+    assertAllReplicasAreRepaired();
+    assertThat(scenario.getEventCount("replication.log_reset")).isOne();
   }
 
   @Test

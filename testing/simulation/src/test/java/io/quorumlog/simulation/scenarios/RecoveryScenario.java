@@ -63,6 +63,12 @@ record RecoveryScenario(Scenario scenario) {
     paths.forEach(path -> scenario.getDisk(brokerId).truncateFile(path, 100));
   }
 
+  void truncateAllSegments(int brokerId) {
+    scenario.getDisk(brokerId).listPaths().stream()
+        .filter(path -> path.contains("records/segment-"))
+        .forEach(path -> scenario.getDisk(brokerId).truncateFile(path, 100));
+  }
+
   /** Flips a bit of {@code value} in each file whose name starts with {@code filePrefix}. */
   void corruptValue(int brokerId, String filePrefix, String value) {
     for (String path : listFilesWithValue(brokerId, filePrefix, value)) {
