@@ -250,7 +250,20 @@ class CatchUpTest {
 
   /** Appends more than the cache holds, and waits for a checkpoint. */
   private static TestCluster createCluster(int chunkBytes) {
-    return new TestCluster(4, 3, Map.of("log.cache.bytes", "1048576", "log.cache.retention.ms", "0", "log.checkpoint.bytes", "262144", "log.checkpoint.interval.ms", "1000", "replica.chunk.bytes", Integer.toString(chunkBytes)));
+    return new TestCluster(
+        4,
+        3,
+        Map.of(
+            "log.cache.bytes",
+            "1048576",
+            "log.cache.retention.ms",
+            "0",
+            "log.checkpoint.bytes",
+            "262144",
+            "log.checkpoint.interval.ms",
+            "1000",
+            "replica.chunk.bytes",
+            Integer.toString(chunkBytes)));
   }
 
   private long[] appendToSegments() {

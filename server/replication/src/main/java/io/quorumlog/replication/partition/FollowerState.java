@@ -50,7 +50,8 @@ final class FollowerState implements ReceiveSession {
 
   /** Starts at {@code directStart} if the log contains it, and otherwise reports its position. */
   void answerOpen(ControlMessage.@Nullable LogEnd directStart) {
-    ControlMessage.Position position = Reconciliation.describePosition(sessionId, replica, leaderEpoch);
+    ControlMessage.Position position =
+        Reconciliation.describePosition(sessionId, replica, leaderEpoch);
     if (directStart != null && Reconciliation.containsEnd(position, directStart)) {
       link.sendControl(new ControlMessage.Accept(sessionId));
       long offset = directStart.endOffset();

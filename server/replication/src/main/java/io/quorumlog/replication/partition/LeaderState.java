@@ -1,6 +1,5 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -13,6 +12,7 @@ import io.quorumlog.replication.isr.IsrState;
 import io.quorumlog.replication.isr.PartitionLeader;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.MarkerBatch;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.runtime.DiskReadBudget;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.ReadableLog;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -17,7 +17,11 @@ final class LogVerification {
   private final LongConsumer callback;
 
   private LogVerification(
-      DiskReadBudget budget, ReadableLog log, long stopOffset, BooleanSupplier stillNeeded, LongConsumer callback) {
+      DiskReadBudget budget,
+      ReadableLog log,
+      long stopOffset,
+      BooleanSupplier stillNeeded,
+      LongConsumer callback) {
     this.budget = budget;
     this.log = log;
     this.endOffset = log.getEndOffset();
@@ -34,11 +38,7 @@ final class LogVerification {
       Consumer<Boolean> callback) {
     long endOffset = log.getEndOffset();
     findReadableEnd(
-        budgets,
-        log,
-        OffsetRange.ALL,
-        stillNeeded,
-        offset -> callback.accept(offset >= endOffset));
+        budgets, log, OffsetRange.ALL, stillNeeded, offset -> callback.accept(offset >= endOffset));
   }
 
   /**
@@ -51,7 +51,8 @@ final class LogVerification {
       OffsetRange range,
       BooleanSupplier stillNeeded,
       LongConsumer callback) {
-    new LogVerification(budgets.scans(), log, range.endOffset(), stillNeeded, callback).readFrom(range.startOffset());
+    new LogVerification(budgets.scans(), log, range.endOffset(), stillNeeded, callback)
+        .readFrom(range.startOffset());
   }
 
   private void readFrom(long offset) {

@@ -54,7 +54,6 @@ public final class PartitionReplica implements Replica {
   /** Whether the log has been a leader's, or a prefix of one, since this broker registered. */
   private boolean isReconciled;
 
-
   /** Whether {@link #admitFollowerRead} has succeeded, and its conditions have held since. */
   private boolean hasFollowerReaders;
 

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Timing;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -10,6 +9,7 @@ import io.quorumlog.replication.link.Peers;
 import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import java.util.function.Consumer;
@@ -137,7 +137,8 @@ public final class RangeRepair {
   }
 
   private OffsetRange selectRange() {
-    return log.getSizeBytes() <= (long) MAX_WHOLE_READ_CHUNK_COUNT * environment.config().chunkBytes()
+    return log.getSizeBytes()
+            <= (long) MAX_WHOLE_READ_CHUNK_COUNT * environment.config().chunkBytes()
         ? OffsetRange.ALL
         : log.getFirstUnreadableRange();
   }

@@ -16,9 +16,7 @@ final class Reconciliation {
     return Math.max(log.getCaughtUpEpoch(), log.getLastEpoch());
   }
 
-  /**
-   * Describes the last epoch of a follower's log that is at or below {@code leaderEpoch}.
-   */
+  /** Describes the last epoch of a follower's log that is at or below {@code leaderEpoch}. */
   static ControlMessage.Position describePosition(
       long sessionId, PartitionReplica replica, int leaderEpoch) {
     PartitionLog log = replica.getLog();

@@ -129,12 +129,15 @@ final class RewritePolicy {
         segments.size() > mergeThreshold
             ? segmentBytes
             : Math.min(segmentBytes, storeBytes) / SMALL_SEGMENT_DIVISOR;
+    // A merge of sparse segments saves a read for each of their partitions, so it gets the credit.
     List<Segment> inputs =
         selectSmallSegments(
-            segments,
-            excludedIndexes,
-            Math.min(maxMergedBytes, availableBytes),
-            Math.min(segmentBytes, availableBytes));
+            segments, excludedIndexes, true, Math.min(segmentBytes, availableBytes));
+    if (inputs.isEmpty()) {
+      inputs =
+          selectSmallSegments(
+              segments, excludedIndexes, false, Math.min(maxMergedBytes, availableBytes));
+    }
     return sumOutputBytes(inputs) <= creditBytes + allowanceBytes ? inputs : List.of();
   }
 
@@ -198,25 +201,23 @@ final class RewritePolicy {
   /**
    * Returns the run that copies the least per removed segment. Each merge grows its inputs by a
    * factor, so the number of times that a byte is copied is logarithmic in the segment size.
-   *
-   * @param maxDenseBytes limits the output, except in a sparse class
    */
   private List<Segment> selectSmallSegments(
-      List<Segment> segments, BitSet excludedIndexes, long maxDenseBytes, long maxSparseBytes) {
+      List<Segment> segments, BitSet excludedIndexes, boolean isSparse, long maxBytes) {
     long[] sizesBytes = new long[segments.size()];
     for (int index = 0; index < sizesBytes.length; index++) {
       Segment segment = segments.get(index);
       sizesBytes[index] =
-          usage.isRewritable(segment) && !excludedIndexes.get(index)
+          usage.isRewritable(segment)
+                  && !excludedIndexes.get(index)
+                  && SegmentClasses.isSparse(segment.segmentClass()) == isSparse
               ? Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, usage.getLiveBytes(segment))
-              : segmentBytes + 1L;
+              : maxBytes + 1;
     }
     List<Segment> best = List.of();
     long bestCost = Long.MAX_VALUE;
+    double growthFactor = isSparse ? MIN_SPARSE_GROWTH_FACTOR : MIN_GROWTH_FACTOR;
     for (int first = 0; first < segments.size(); first++) {
-      boolean isSparse = SegmentClasses.isSparse(segments.get(first).segmentClass());
-      long maxBytes = isSparse ? maxSparseBytes : maxDenseBytes;
-      double growthFactor = isSparse ? MIN_SPARSE_GROWTH_FACTOR : MIN_GROWTH_FACTOR;
       long totalBytes = 0;
       long largestBytes = 0;
       for (int last = first; last < Math.min(segments.size(), first + MAX_INPUT_COUNT); last++) {

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.state.UnreadableRanges;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
@@ -29,6 +28,7 @@ import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TombstoneState;
+import io.quorumlog.storage.state.UnreadableRanges;
 import io.quorumlog.storage.wal.FrameReader;
 import io.quorumlog.storage.wal.FrameWriter;
 import io.quorumlog.storage.wal.SyncedFrame;

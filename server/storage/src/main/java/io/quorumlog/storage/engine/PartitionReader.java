@@ -1,10 +1,9 @@
 package io.quorumlog.storage.engine;
 
-import java.util.function.BiConsumer;
-import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.file.DamagedDataException;
@@ -13,6 +12,7 @@ import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TimestampScan;
 import io.quorumlog.storage.wal.WalBuffer;
 import java.io.IOException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,8 @@ final class PartitionReader {
   private long expiredEndOffset;
 
   /**
-   * @param onDamage receives the range and the cause when a read finds damaged batches. A search by time reports {@link OffsetRange#ALL}
+   * @param onDamage receives the range and the cause when a read finds damaged batches. A search by
+   *     time reports {@link OffsetRange#ALL}
    */
   PartitionReader(
       WalLogStore store,

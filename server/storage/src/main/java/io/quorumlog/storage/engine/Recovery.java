@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.state.UnreadableRanges;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -15,6 +14,7 @@ import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.StoreState;
+import io.quorumlog.storage.state.UnreadableRanges;
 import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.storage.wal.FrameReader;
 import io.quorumlog.storage.wal.WalCursor;

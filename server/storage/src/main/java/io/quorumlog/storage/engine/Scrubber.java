@@ -7,7 +7,6 @@ import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.VersionedFile;
-import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
 import java.io.IOException;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.state.UnreadableRanges;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -22,6 +21,7 @@ import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.StoreState;
+import io.quorumlog.storage.state.UnreadableRanges;
 import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.storage.wal.FrameHeaders;
 import io.quorumlog.storage.wal.FrameReader;
@@ -342,7 +342,10 @@ final class SkippedDataRestore {
     boolean hasOtherLoss = suffix.hasOtherLoss() || hasLaterLoss;
     setLostTails(isUnchanged.and(id -> hasOtherLoss || possiblyResetIds.contains(id)), true);
     // A repair among the entries proves nothing about damage that was found after them.
-    state.logs.forEach((id, log) -> log.unreadable = log.unreadable.addAll(rangesById.getOrDefault(id, UnreadableRanges.NONE)));
+    state.logs.forEach(
+        (id, log) ->
+            log.unreadable =
+                log.unreadable.addAll(rangesById.getOrDefault(id, UnreadableRanges.NONE)));
     return true;
   }
 

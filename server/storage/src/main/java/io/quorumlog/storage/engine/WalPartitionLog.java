@@ -1,8 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.storage.state.UnreadableRanges;
-import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -13,6 +10,7 @@ import io.quorumlog.storage.ActiveProducer;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StateSnapshot;
@@ -458,7 +456,8 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public OffsetRange getFirstUnreadableRange() {
-    return state.unreadable.hasUnlocatedDamage() || store.getFeatureLevel() < FeatureLevels.STORES_UNREADABLE_RANGES
+    return state.unreadable.hasUnlocatedDamage()
+            || store.getFeatureLevel() < FeatureLevels.STORES_UNREADABLE_RANGES
         ? OffsetRange.ALL
         : state.unreadable.ranges().getFirst();
   }

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.state;
 
-import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
@@ -9,6 +8,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.MarkerBatch;
+import io.quorumlog.storage.OffsetRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.Map;
@@ -82,9 +82,12 @@ public final class EntryReplay implements AutoCloseable {
             .applySnapshotChunk(
                 SnapshotChunk.CODEC.decodeFully(entries.slice(payloadIndex, payloadBytes)),
                 nowMillis);
-      } else if (type == WalEntry.Type.UNREADABLE_OFFSETS || type == WalEntry.Type.REPAIRED_OFFSETS) {
+      } else if (type == WalEntry.Type.UNREADABLE_OFFSETS
+          || type == WalEntry.Type.REPAIRED_OFFSETS) {
         long startOffset = entries.getLong(entryIndex + WalEntry.VALUE);
-        queue.log().applyRangeEntry(type, new OffsetRange(startOffset, entries.getLong(payloadIndex)));
+        queue
+            .log()
+            .applyRangeEntry(type, new OffsetRange(startOffset, entries.getLong(payloadIndex)));
       } else if (type == WalEntry.Type.DELETED_BATCH && payloadBytes == BatchHeader.SIZE_BYTES) {
         queue.log().applyDeletedBatch(entries, payloadIndex, nowMillis);
       }

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.state;
 
-import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -9,6 +8,7 @@ import io.quorumlog.common.wire.Since;
 import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.Damage;
 import io.quorumlog.storage.ReadableLog;
@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
 public final class LogState {
   private static final Logger LOG = LoggerFactory.getLogger(LogState.class);
 
-  /** The stored form. {@code tailFields} are those of {@link TailIndex}. {@code hasUnreadableRange} without {@code unreadableRanges} is unlocated damage. */
+  /**
+   * The stored form. {@code tailFields} are those of {@link TailIndex}. {@code hasUnreadableRange}
+   * without {@code unreadableRanges} is unlocated damage.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared; the array is the stored form.
   public record Stored(
       PartitionId partitionId,
@@ -47,9 +50,9 @@ public final class LogState {
       long inheritedHorizon,
       long lastGapEndOffset,
       @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) @Nullable SnapshotState snapshot,
-      @Since(FeatureLevels.STORES_STATE_SNAPSHOTS)
-          TransactionTable.@Nullable Stored transactions,
-@Since(value = FeatureLevels.STORES_UNREADABLE_RANGES, ignorable = true) List<OffsetRange> unreadableRanges) {}
+      @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) TransactionTable.@Nullable Stored transactions,
+      @Since(value = FeatureLevels.STORES_UNREADABLE_RANGES, ignorable = true)
+          List<OffsetRange> unreadableRanges) {}
 
   public long startOffset;
   public long endOffset;
@@ -148,7 +151,7 @@ public final class LogState {
         lastGapEndOffset,
         snapshot.equals(SnapshotState.NONE) ? null : snapshot,
         transactions == null ? null : transactions.toStored(),
-unreadable.hasUnlocatedDamage() ? List.of() : unreadable.ranges());
+        unreadable.hasUnlocatedDamage() ? List.of() : unreadable.ranges());
   }
 
   /** See {@link PartitionLog#hasUnreadableRange}. */

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.wal;
 
-import io.quorumlog.storage.OffsetRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -10,6 +9,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.state.WalEntry;
 import java.nio.ByteBuffer;

@@ -1,11 +1,11 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.storage.CompactionPolicy;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.FileNames;

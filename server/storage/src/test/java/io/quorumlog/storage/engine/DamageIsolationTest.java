@@ -1,12 +1,12 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.common.StartupException;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;

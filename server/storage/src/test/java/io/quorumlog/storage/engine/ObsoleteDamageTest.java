@@ -1,8 +1,8 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
 import java.util.ArrayList;

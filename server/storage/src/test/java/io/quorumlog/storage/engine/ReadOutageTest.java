@@ -1,11 +1,11 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.OffsetRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.common.StartupException;
 import io.quorumlog.simulated.ProcessKilledError;
+import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.StorageSettings;
