@@ -46,6 +46,8 @@ public record MemoryBudget(long heapBytes, long directBytes) {
     STORAGE_BUFFERS(0, 15),
     /** The records of Fetch responses that are being read. */
     FETCH_READS(0, 4),
+    /** Batches that consumers have read from disk, or are about to. */
+    BACKLOG_CACHE(0, 8),
     /** Network buffers that are kept for reuse. */
     FREE_BUFFERS(0, 10);
 

@@ -124,6 +124,9 @@ public interface ReadableLog {
     readFromDisk(fromOffset, toOffset, maxBytes, callback);
   }
 
+  /** Announces a {@link #readShared} of a committed offset, which may start now at low priority. */
+  default void readAhead(long fromOffset, int maxBytes) {}
+
   /**
    * Finds the first committed record with a timestamp of at least {@code timestampMillis}. The
    * callback may run at once.

@@ -24,6 +24,13 @@ public final class StorageSettings {
           60_000,
           0,
           "The age at which cached batches are replaced instead of growing the cache. A batch that has left the cache before a checkpoint has moved it costs a system call to read.");
+  public static final Setting<Integer> BACKLOG_CACHE_BYTES =
+      Setting.ofInt(
+          "log.read.cache.bytes",
+          1024 * MIB,
+          0,
+          Integer.MAX_VALUE,
+          "The off-heap memory for batches that consumers read from disk, read-ahead included. It is at most 8% of the direct memory, and is freed after 10 s without use.");
   public static final Setting<Integer> READ_THREADS =
       Setting.ofInt(
           "log.read.threads",
@@ -126,6 +133,7 @@ public final class StorageSettings {
           WAL_FILE_BYTES,
           CACHE_BYTES,
           CACHE_RETENTION,
+          BACKLOG_CACHE_BYTES,
           READ_THREADS,
           CHECKPOINT_BYTES,
           CHECKPOINT_INTERVAL,

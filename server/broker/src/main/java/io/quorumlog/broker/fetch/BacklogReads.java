@@ -7,7 +7,7 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +37,7 @@ final class BacklogReads {
     private final int leaderEpoch;
     private final long tombstoneHorizon;
     private final long endOffset;
+    private final int maxBytes;
     private final List<LogSlice> slices = new ArrayList<>(1);
     private long nextOffset;
     private int remainingBytes;
@@ -49,12 +50,13 @@ final class BacklogReads {
       this.tombstoneHorizon = replica.getLog().getTombstoneHorizon();
       this.endOffset = partition.getVisibleEndOffset(replica.getLog());
       this.nextOffset = partition.fetchOffset;
-      this.remainingBytes = Math.max(1, partition.maxBytes);
+      this.maxBytes = Math.max(1, partition.maxBytes);
+      this.remainingBytes = maxBytes;
     }
 
     /** Returns null if the range was deleted or found damaged. */
-    @Nullable LogSlice getRecords(int maxBytes) {
-      return slices.isEmpty() ? null : JoinedSlice.joinPrefix(slices, maxBytes);
+    @Nullable LogSlice getRecords(int limitBytes) {
+      return slices.isEmpty() ? null : JoinedSlice.joinPrefix(slices, limitBytes);
     }
 
     /** The replica may have changed since the request's pass. */
@@ -79,7 +81,7 @@ final class BacklogReads {
 
   private final EventLoop loop;
   private final DiskReadBudget budget;
-  private final Map<PartitionKey, Target> targetsByKey = new HashMap<>();
+  private final Map<PartitionKey, Target> targetsByKey = new LinkedHashMap<>();
   private final ArrayDeque<Target> waitingTargets;
   private final int reservationBytes;
   private final Runnable onComplete;
@@ -163,7 +165,7 @@ final class BacklogReads {
         continue;
       }
       int maxBytes =
-          Math.min(target.computeLimitBytes(), Math.min(reservationBytes, MAX_READ_BYTES));
+          Math.min(target.computeLimitBytes(), getMaxReadBytes());
       long freeBytes = reservationBytes - claimedBytes;
       if (2 * freeBytes < maxBytes) {
         break;
@@ -171,8 +173,28 @@ final class BacklogReads {
       startRead(waitingTargets.remove(), (int) Math.min(maxBytes, freeBytes));
     }
     if (runningReadCount == 0) {
+      readAhead();
       onComplete.run();
     }
+  }
+
+  /** The next request gets the partitions that this one leaves out, and then the others again. */
+  private void readAhead() {
+    long remainingBytes = claimedBytes;
+    for (boolean isServed : new boolean[] {false, true}) {
+      for (Target target : targetsByKey.values()) {
+        if (remainingBytes > 0 && target.slices.isEmpty() != isServed && !target.hasFailed && target.isReadable()) {
+          ReadableLog log = target.replica.getLog();
+          int maxBytes = log.computeReadLimitBytes(target.nextOffset, Math.min(target.maxBytes, getMaxReadBytes()));
+          log.readAhead(target.nextOffset, maxBytes);
+          remainingBytes -= maxBytes;
+        }
+      }
+    }
+  }
+
+  private int getMaxReadBytes() {
+    return Math.min(reservationBytes, MAX_READ_BYTES);
   }
 
   private void startRead(Target target, int maxBytes) {

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.segment.SharedSlice;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -56,6 +57,7 @@ final class ColdReader {
   private final EventLoop loop;
   private final ReaderPool pool;
   private final PageCache pageCache;
+  private final BacklogCache backlogCache;
   private final PagePool pagePool = new PagePool();
 
   /** The cached batches that were copied for the timestamp searches in progress. */
@@ -70,6 +72,11 @@ final class ColdReader {
                 settings.get(StorageSettings.CACHE_BYTES) * 2L,
                 budget.getLimitBytes(MemoryBudget.Pool.STORAGE_BUFFERS) / 2));
     this.pageCache = sharedPages;
+    this.backlogCache =
+        new BacklogCache(
+            loop,
+            budget.limitBytes(
+                MemoryBudget.Pool.BACKLOG_CACHE, settings.get(StorageSettings.BACKLOG_CACHE_BYTES)));
     int threadCount = settings.get(StorageSettings.READ_THREADS);
     int walBufferBytes = WalSector.getIoBufferBytes(settings);
     int fileCount = Math.ceilDiv(2 * OpenFiles.MAX_OPEN_FILES, Math.max(2, threadCount));
@@ -98,20 +105,25 @@ final class ColdReader {
         planRead(partitionId, log, segments, slice, toOffset, maxBytes), onFilled, onFailure);
   }
 
-  /** Like {@link #readBatches}, into a buffer that the callback must release. */
-  void readToBuffer(
+  BacklogCache getBacklogCache() {
+    return backlogCache;
+  }
+
+  /** Implements {@link BacklogCache.Loader}. */
+  Runnable loadBatches(
       PartitionId partitionId,
       LogState log,
       List<Segment> segments,
       long fromOffset,
-      long toOffset,
       int maxBytes,
-      Consumer<BufferSlice> onRead,
+      ReaderPool.Priority priority,
+      Consumer<SharedSlice> onRead,
       Consumer<IOException> onFailure) {
     var slice = new BufferSlice(fromOffset, loop.getAllocator(), maxBytes);
-    pool.submitRead(
-        planRead(partitionId, log, segments, slice, toOffset, maxBytes),
-        onRead,
+    return pool.submitRead(
+        priority,
+        planRead(partitionId, log, segments, slice, log.highWatermark, maxBytes),
+        _ -> onRead.accept(slice.toSharedSlice()),
         error -> {
           slice.release();
           onFailure.accept(error);
@@ -119,8 +131,8 @@ final class ColdReader {
   }
 
   /** Copies {@code batches} now, and reports the copy after the loop has done its other work. */
-  void copyToBuffer(LogSlice batches, Consumer<LogSlice> onCopied) {
-    LogSlice copy = BufferSlice.copyOf(batches, loop.getAllocator());
+  void copyToBuffer(LogSlice batches, Consumer<? super SharedSlice> onCopied) {
+    SharedSlice copy = SharedSlice.copyOf(batches, loop.getAllocator());
     loop.executeAfterFlush(() -> onCopied.accept(copy));
   }
 
@@ -293,7 +305,12 @@ final class ColdReader {
   }
 
   void close(Runnable onClosed) {
-    pool.runAfterReads(FileReaders::close, onClosed);
+    pool.runAfterReads(
+        FileReaders::close,
+        () -> {
+          backlogCache.clear();
+          onClosed.run();
+        });
   }
 
   /** Only a follower has committed batches that it has not synced, and no client searches it. */

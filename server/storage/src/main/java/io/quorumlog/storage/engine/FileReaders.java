@@ -19,6 +19,7 @@ final class FileReaders implements Closeable {
   private final SegmentReader segmentReader;
   private final int walBufferBytes;
   private @Nullable FrameReader frameReader;
+  private long walReadBytes;
 
   FileReaders(Disk disk, PageCache pageCache, int walBufferBytes, int maxOpenFileCount) {
     this.walFiles = new OpenFiles(disk).limitFileCount(maxOpenFileCount);
@@ -37,10 +38,15 @@ final class FileReaders implements Closeable {
     return segmentReader.getDeviceReadCount();
   }
 
+  long getDeviceReadBytes() {
+    return segmentReader.getDeviceReadBytes() + walReadBytes;
+  }
+
   ByteBuf readWalBatch(@Nullable WalFrame frame, long position, int sizeBytes) throws IOException {
     if (frameReader == null) {
       frameReader = new FrameReader(walFiles, ByteBuffer.allocateDirect(walBufferBytes));
     }
+    walReadBytes += sizeBytes;
     return frameReader.readBatch(frame, position, sizeBytes);
   }
 

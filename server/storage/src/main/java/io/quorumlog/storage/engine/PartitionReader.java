@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.segment.SharedSlice;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.storage.LogSlice;
@@ -50,6 +51,9 @@ final class PartitionReader {
 
   private long expiredEndOffset;
 
+  /** Created when a consumer first reads from disk. */
+  private BacklogCache.@Nullable LogCache backlog;
+
   /**
    * @param onDamage receives the range and the cause when a read finds damaged batches. A search by
    *     time reports {@link OffsetRange#ALL}
@@ -80,6 +84,7 @@ final class PartitionReader {
   /** Invalidates all running reads and searches. */
   void handleReset() {
     resetCount++;
+    discardCachedBatches();
     firstUnexpiredRecord = null;
   }
 
@@ -137,30 +142,57 @@ final class PartitionReader {
   void readShared(
       long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
     int plannedResetCount = resetCount;
-    Consumer<LogSlice> onRead =
+    Consumer<@Nullable SharedSlice> onRead =
         slice -> {
-          if (resetCount == plannedResetCount && fromOffset >= state.startOffset) {
-            callback.accept(slice);
-          } else {
+          if (slice != null && (resetCount != plannedResetCount || fromOffset < state.startOffset)) {
             slice.release();
             callback.accept(null);
+          } else {
+            callback.accept(slice);
           }
         };
     LogSlice recentBatches = readFromMemory(fromOffset, toOffset, maxBytes);
-    if (recentBatches != null) {
+    if (recentBatches == null) {
+      getBacklog().readBatches(fromOffset, toOffset, maxBytes, onRead);
+    } else {
       store.getColdReader().copyToBuffer(recentBatches, onRead);
-      return;
     }
-    store
+  }
+
+  void readAhead(long fromOffset, int maxBytes) {
+    if (readFromMemory(fromOffset, state.highWatermark, 1) == null) {
+      getBacklog().readAhead(fromOffset, maxBytes);
+    }
+  }
+
+  /** Called when a compaction or a repair has replaced batches. */
+  void discardCachedBatches() {
+    if (backlog != null) {
+      backlog.clear();
+      backlog = null;
+    }
+  }
+
+  private BacklogCache.LogCache getBacklog() {
+    if (backlog == null) {
+      backlog = store.getColdReader().getBacklogCache().createLogCache(this::loadBatches);
+    }
+    return backlog;
+  }
+
+  private Runnable loadBatches(
+      long fromOffset, int maxBytes, boolean isReadAhead, Consumer<@Nullable SharedSlice> callback) {
+    int plannedResetCount = resetCount;
+    return store
         .getColdReader()
-        .readToBuffer(
+        .loadBatches(
             partitionId,
             state,
             store.getCheckpointSegments().getSegments(checkpointNumber),
             fromOffset,
-            toOffset,
             maxBytes,
-            onRead::accept,
+            isReadAhead ? ReaderPool.Priority.READ_AHEAD : ReaderPool.Priority.CONSUMER,
+            callback::accept,
             error -> {
               handleReadFailure(plannedResetCount, state.locateDamage(fromOffset), error);
               callback.accept(null);

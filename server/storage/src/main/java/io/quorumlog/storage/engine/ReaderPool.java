@@ -25,6 +25,15 @@ final class ReaderPool {
     @Nullable T runStep(FileReaders readers) throws IOException;
   }
 
+  /** The first two take turns. */
+  enum Priority {
+    /** Catch-up, repair, searches and group state, which have few reads in flight. */
+    INTERNAL,
+    CONSUMER,
+    /** Runs only while no other read waits. */
+    READ_AHEAD
+  }
+
   /** Work on the state of one thread. */
   interface ThreadTask {
     void run(FileReaders readers) throws IOException;
@@ -34,6 +43,7 @@ final class ReaderPool {
   private static final int MAX_READS_PER_TURN = 64;
 
   private static final int DEVICE_READS_PER_TURN = 32;
+  private static final int BYTES_PER_TURN = 512 << 10;
   private static final int STEPS_PER_TURN = 1024;
 
   private record ReaderThread(Worker worker, FileReaders readers) {}
@@ -46,6 +56,8 @@ final class ReaderPool {
     final Read<T> read;
     final Consumer<T> onSuccess;
     final Consumer<IOException> onFailure;
+
+    Priority priority = Priority.INTERNAL;
 
     /** Set by the thread that finishes the read. */
     @Nullable Runnable completion;
@@ -74,13 +86,15 @@ final class ReaderPool {
   private final Supplier<FileReaders> readerFactory;
   private final List<ReaderThread> threads = new ArrayList<>();
   private final ArrayDeque<ReaderThread> idleThreads = new ArrayDeque<>();
-  private final ArrayDeque<PendingRead<?>> queuedReads = new ArrayDeque<>();
+  private final List<SequencedSet<PendingRead<?>>> queues =
+      List.of(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
 
   /** Queued and running reads, oldest first. */
   private final SequencedSet<PendingRead<?>> unfinishedReads = new LinkedHashSet<>();
 
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   private long nextReadNumber;
+  private Priority lastPriority = Priority.CONSUMER;
   private boolean isDispatchScheduled;
 
   ReaderPool(EventLoop loop, int maxThreadCount, Supplier<FileReaders> readerFactory) {
@@ -91,17 +105,17 @@ final class ReaderPool {
 
   /** Runs {@code read}, then one of the callbacks on the loop. Reads finish in any order. */
   <T> void submitRead(Read<T> read, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
+    var _ = submitRead(Priority.INTERNAL, read, onSuccess, onFailure);
+  }
+
+  /** Returns an action that raises a read-ahead to {@link Priority#CONSUMER}. */
+  <T> Runnable submitRead(
+      Priority priority, Read<T> read, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
     var pending = new PendingRead<>(nextReadNumber++, read, onSuccess, onFailure);
+    pending.priority = priority;
     unfinishedReads.add(pending);
-    queuedReads.add(pending);
-    if (!isDispatchScheduled) {
-      isDispatchScheduled = true;
-      loop.execute(
-          () -> {
-            isDispatchScheduled = false;
-            dispatchReads();
-          });
-    }
+    enqueueRead(pending);
+    return () -> expediteRead(pending);
   }
 
   /**
@@ -113,14 +127,40 @@ final class ReaderPool {
     startPassedBarriers();
   }
 
+  private void expediteRead(PendingRead<?> read) {
+    if (read.priority == Priority.READ_AHEAD) {
+      read.priority = Priority.CONSUMER;
+      if (getQueue(Priority.READ_AHEAD).remove(read)) {
+        enqueueRead(read);
+      }
+    }
+  }
+
+  private void enqueueRead(PendingRead<?> read) {
+    getQueue(read.priority).addLast(read);
+    if (!isDispatchScheduled) {
+      isDispatchScheduled = true;
+      loop.execute(
+          () -> {
+            isDispatchScheduled = false;
+            dispatchReads();
+          });
+    }
+  }
+
+  private SequencedSet<PendingRead<?>> getQueue(Priority priority) {
+    return queues.get(priority.ordinal());
+  }
+
   private void dispatchReads() {
-    int turnReadCount =
-        Math.min(MAX_READS_PER_TURN, Math.ceilDiv(queuedReads.size(), maxThreadCount));
-    while (!queuedReads.isEmpty() && (!idleThreads.isEmpty() || threads.size() < maxThreadCount)) {
+    for (Priority priority = selectPriority(); priority != null; priority = selectPriority()) {
+      lastPriority = priority;
+      SequencedSet<PendingRead<?>> queue = getQueue(priority);
       ReaderThread thread = idleThreads.isEmpty() ? startThread() : idleThreads.removeLast();
-      List<PendingRead<?>> reads = new ArrayList<>(turnReadCount);
-      while (reads.size() < turnReadCount && !queuedReads.isEmpty()) {
-        reads.add(queuedReads.remove());
+      int readCount = Math.min(MAX_READS_PER_TURN, Math.ceilDiv(queue.size(), maxThreadCount));
+      List<PendingRead<?>> reads = new ArrayList<>(readCount);
+      while (reads.size() < readCount) {
+        reads.add(queue.removeFirst());
       }
       thread
           .worker()
@@ -130,6 +170,23 @@ final class ReaderPool {
     }
   }
 
+  /** Returns the queue that gets the next turn, or null if none can start now. */
+  private @Nullable Priority selectPriority() {
+    int busyCount = threads.size() - idleThreads.size();
+    if (busyCount == maxThreadCount) {
+      return null;
+    }
+    boolean hasInternalReads = !getQueue(Priority.INTERNAL).isEmpty();
+    if (!getQueue(Priority.CONSUMER).isEmpty()
+        && (!hasInternalReads || lastPriority == Priority.INTERNAL)) {
+      return Priority.CONSUMER;
+    }
+    if (hasInternalReads) {
+      return Priority.INTERNAL;
+    }
+    return getQueue(Priority.READ_AHEAD).isEmpty() ? null : Priority.READ_AHEAD;
+  }
+
   private ReaderThread startThread() {
     threads.add(new ReaderThread(loop.createWorker("log-read"), readerFactory.get()));
     return threads.getLast();
@@ -137,6 +194,7 @@ final class ReaderPool {
 
   /** Runs on a reader's thread, and returns how many of {@code reads} have had a step. */
   private static int runTurn(FileReaders readers, List<PendingRead<?>> reads) {
+    long byteLimit = readers.getDeviceReadBytes() + BYTES_PER_TURN;
     long deviceReadLimit = readers.getDeviceReadCount() + DEVICE_READS_PER_TURN;
     int stepCount = 0;
     for (int index = 0; index < reads.size(); index++) {
@@ -148,17 +206,20 @@ final class ReaderPool {
           return index + 1;
         }
       }
+      if (readers.getDeviceReadBytes() >= byteLimit) {
+        return index + 1;
+      }
     }
     return reads.size();
   }
 
   private void finishTurn(ReaderThread thread, List<PendingRead<?>> reads, int startedCount) {
     idleThreads.addLast(thread);
-    reads.subList(startedCount, reads.size()).reversed().forEach(queuedReads::addFirst);
+    reads.subList(startedCount, reads.size()).reversed().forEach(read -> getQueue(read.priority).addFirst(read));
     List<Runnable> completions = new ArrayList<>(startedCount);
     for (PendingRead<?> read : reads.subList(0, startedCount)) {
       if (read.completion == null) {
-        queuedReads.addLast(read);
+        getQueue(read.priority).addLast(read);
       } else {
         unfinishedReads.remove(read);
         completions.add(read.completion);

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.state.Extent;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -258,6 +259,12 @@ final class WalPartitionLog implements PartitionLog {
       long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
     checkRange("fromOffset", fromOffset, state.startOffset, state.endOffset);
     reader.readShared(fromOffset, toOffset, maxBytes, callback);
+  }
+
+  @Override
+  public void readAhead(long fromOffset, int maxBytes) {
+    checkRange("fromOffset", fromOffset, state.startOffset, state.highWatermark);
+    reader.readAhead(fromOffset, maxBytes);
   }
 
   @Override
@@ -592,9 +599,13 @@ final class WalPartitionLog implements PartitionLog {
     }
     // Storing even an unchanged reference marks a G1 card, which the next collection scans.
     if (!state.extents.equals(stored.extents())) {
+      if (!listRewrittenExtents(state.extents).equals(listRewrittenExtents(stored.extents()))) {
+        reader.discardCachedBatches();
+      }
       state.extents = stored.extents();
     }
     if (!state.tombstones.equals(stored.tombstones())) {
+      reader.discardCachedBatches();
       state.tombstones = stored.tombstones();
       measureTransactions();
     }
@@ -635,6 +646,11 @@ final class WalPartitionLog implements PartitionLog {
       store.getTransactionMemory().addBytes(sizeBytes - transactionBytes);
       transactionBytes = sizeBytes;
     }
+  }
+
+  /** Returns the extents that a compaction or a patch has written. */
+  private static List<Extent> listRewrittenExtents(List<Extent> extents) {
+    return extents.stream().filter(extent -> extent.firstCheckpoint() < 0).toList();
   }
 
   private boolean canDateTombstones(CompactionPolicy topicPolicy) {

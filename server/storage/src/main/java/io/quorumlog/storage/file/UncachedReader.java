@@ -18,6 +18,7 @@ public final class UncachedReader {
   private long bufferFileOffset;
   private int bufferedBytes;
   private long deviceReadCount;
+  private long deviceReadBytes;
 
   /** {@code files} must open uncached files. */
   public UncachedReader(OpenFiles files) {
@@ -63,6 +64,10 @@ public final class UncachedReader {
     return deviceReadCount;
   }
 
+  public long getDeviceReadBytes() {
+    return deviceReadBytes;
+  }
+
   public boolean containsRange(String name, long fileOffset, int sizeBytes) {
     return name.equals(bufferFileName)
         && fileOffset >= bufferFileOffset
@@ -89,6 +94,7 @@ public final class UncachedReader {
     bufferFileName = name;
     bufferFileOffset = fileOffset - skippedBytes;
     deviceReadCount++;
+    deviceReadBytes += length;
     try {
       files.read(name, bufferFileOffset, buffer.slice(0, length));
       bufferedBytes = length;

@@ -18,12 +18,9 @@ public final class BufferSlice extends SliceBuilder {
     this.maxBytes = maxBytes;
   }
 
-  public static BufferSlice copyOf(LogSlice batches, ByteBufAllocator allocator) {
-    var copy = new BufferSlice(batches.getEndOffset(), allocator, batches.getSizeBytes());
-    copy.buffer = allocator.buffer(batches.getSizeBytes());
-    batches.writeTo(copy.buffer);
-    copy.adoptSummary(batches);
-    return copy;
+  /** Passes this slice's reference to the result. */
+  public SharedSlice toSharedSlice() {
+    return new SharedSlice(buffer, 0, getSizeBytes(), getEndOffset(), hasRecords());
   }
 
   @Override
@@ -40,11 +37,6 @@ public final class BufferSlice extends SliceBuilder {
   @Override
   public void writeTo(ByteBuf output) {
     output.writeBytes(buffer, 0, getSizeBytes());
-  }
-
-  @Override
-  public void shareWith(CompositeOutput output) {
-    output.addRange(buffer, 0, getSizeBytes());
   }
 
   @Override

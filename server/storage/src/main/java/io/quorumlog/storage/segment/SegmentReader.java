@@ -68,6 +68,10 @@ public final class SegmentReader implements Closeable {
     return reader.getDeviceReadCount();
   }
 
+  public long getDeviceReadBytes() {
+    return reader.getDeviceReadBytes();
+  }
+
   /** Makes the next read of a large block come from the device. */
   public void clearBuffer() {
     reader.clear();

@@ -14,13 +14,6 @@ public abstract class SliceBuilder implements LogSlice {
     this.endOffset = fromOffset;
   }
 
-  /** Records that this empty slice has been filled with the bytes of {@code batches}. */
-  protected void adoptSummary(LogSlice batches) {
-    sizeBytes = batches.getSizeBytes();
-    endOffset = batches.getEndOffset();
-    hasRecords = batches.hasRecords();
-  }
-
   /** Stores {@code length} bytes of {@code source} after the first {@link #getSizeBytes}. */
   protected abstract void appendBytes(ByteBuf source, int index, int length);
 
