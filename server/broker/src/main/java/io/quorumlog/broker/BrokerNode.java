@@ -71,7 +71,7 @@ public final class BrokerNode implements Node {
           3,
           0,
           64,
-          "The most threads, up to half the cores, that take over socket I/O and TLS from a nearly saturated event loop.");
+          "The most threads, up to half the cores, that take over socket I/O and TLS from a nearly saturated event loop. Large backlog responses always use them, or a quarter of the cores if that is more. 0 disables both.");
 
   /** Every key that a broker accepts. */
   public static final List<Setting<?>> SETTINGS =

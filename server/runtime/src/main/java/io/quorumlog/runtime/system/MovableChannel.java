@@ -1,5 +1,7 @@
 package io.quorumlog.runtime.system;
 
+import java.util.concurrent.TimeUnit;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,6 +20,12 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
   /** Bounds the read buffers that wait for one owner, beyond the first of each connection. */
   private static final int MAX_QUEUED_READS_PER_OWNER = 512;
 
+  /** A socket stays on a network thread for this long after a bulk frame. */
+  private static final long BULK_PLACEMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A network thread writes this much of a frame before it turns to its other sockets. */
+  private static final int BULK_WRITE_BYTES = 1 << 20;
+
   private final SystemEventLoop owner;
   private final SystemConnection connection;
   private final Channel channel;
@@ -30,6 +38,10 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
   private volatile boolean readQueueFull;
   private SystemEventLoop socketLoop;
   private boolean moving;
+  private long bulkEndNanos;
+
+  /** Whether the socket's loop has a frame from {@link #writeFrame}, which forbids a move. */
+  private boolean isWritingFrame;
 
   // Set before the first input reaches the owner. Netty removes the TLS state of a closed channel,
   // whose last frames may still wait for their delivery.
@@ -89,6 +101,51 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
             });
   }
 
+  /** Makes the next {@link #updatePlacement} prefer a network thread. */
+  void recordBulkFrame() {
+    bulkEndNanos = owner.getNanos() + BULK_PLACEMENT_NANOS;
+  }
+
+  /**
+   * Takes ownership of {@code frame}, and calls {@code onWritten} once the socket has all of it.
+   * The owner is not involved in between.
+   */
+  void writeFrame(SharedFrame frame, Runnable onWritten) {
+    isWritingFrame = true;
+    ByteBufAllocator allocator = socketLoop.getAllocator();
+    runOnSocketLoop(() -> writeChunks(frame, allocator, onWritten));
+  }
+
+  /** Runs on the socket's loop. */
+  private void writeChunks(SharedFrame frame, ByteBufAllocator allocator, Runnable onWritten) {
+    if (frame.isFinished()) {
+      owner.execute(
+          () -> {
+            isWritingFrame = false;
+            onWritten.run();
+          });
+      return;
+    }
+    ByteBuf chunk = frame.takeChunk(allocator);
+    for (int sizeBytes = chunk.readableBytes();
+        sizeBytes < BULK_WRITE_BYTES && !frame.isFinished();
+        sizeBytes += chunk.readableBytes()) {
+      write(chunk);
+      chunk = frame.takeChunk(allocator);
+    }
+    channel
+        .writeAndFlush(chunk)
+        .addListener(
+            result -> {
+              if (result.isSuccess()) {
+                channel.eventLoop().execute(() -> writeChunks(frame, allocator, onWritten));
+              } else {
+                frame.release();
+                close();
+              }
+            });
+  }
+
   /** Calls {@link SystemConnection#handleFlush} once the socket has taken what it can. */
   void flush() {
     if (socketLoop.equals(owner)) {
@@ -116,10 +173,15 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
 
   /** Must follow a read, which shows that no TLS handshake has a task on another thread. */
   void updatePlacement() {
-    if (moving) {
+    if (moving || isWritingFrame) {
       return;
     }
-    SystemEventLoop target = owner.getSocketPlacement().selectLoop(socketLoop);
+    if (bulkEndNanos != 0 && owner.getNanos() > bulkEndNanos) {
+      bulkEndNanos = 0;
+    }
+    SocketPlacement placement = owner.getSocketPlacement();
+    SystemEventLoop target =
+        bulkEndNanos == 0 ? placement.selectLoop(socketLoop) : placement.selectBulkLoop(socketLoop);
     if (!target.equals(socketLoop)) {
       moving = true;
       runOnSocketLoop(() -> leaveLoop(target));

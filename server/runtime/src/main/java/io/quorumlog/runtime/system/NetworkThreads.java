@@ -21,6 +21,7 @@ final class NetworkThreads implements SocketPlacement {
 
   private final SystemEventLoop owner;
   private final int maxThreadCount;
+  private final int bulkThreadCount;
   private final List<SystemEventLoop> loops = new ArrayList<>();
 
   /** The number of threads to use, which is 0 unless the owner is saturated. */
@@ -36,6 +37,9 @@ final class NetworkThreads implements SocketPlacement {
   NetworkThreads(SystemEventLoop owner, int maxThreadCount) {
     this.owner = owner;
     this.maxThreadCount = maxThreadCount;
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    this.bulkThreadCount =
+        maxThreadCount == 0 ? 0 : Math.clamp(maxThreadCount, coreCount / 4, coreCount / 2);
   }
 
   @Override
@@ -44,13 +48,22 @@ final class NetworkThreads implements SocketPlacement {
       readCount = 0;
       sampleUtilization();
     }
-    if (threadCount == 0) {
+    return selectAmong(threadCount, currentLoop);
+  }
+
+  @Override
+  public SystemEventLoop selectBulkLoop(SystemEventLoop currentLoop) {
+    return selectAmong(bulkThreadCount, currentLoop);
+  }
+
+  private SystemEventLoop selectAmong(int loopCount, SystemEventLoop currentLoop) {
+    if (loopCount == 0) {
       return owner;
     }
     if (!currentLoop.equals(owner)) {
       return currentLoop;
     }
-    nextIndex %= threadCount;
+    nextIndex %= loopCount;
     if (nextIndex == loops.size()) {
       loops.add(owner.runtime.createSystemLoop("network"));
     }

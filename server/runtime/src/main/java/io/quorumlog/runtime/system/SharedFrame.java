@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import java.util.Collections;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -21,12 +22,15 @@ final class SharedFrame {
   /** They follow {@link #parts}, and are produced only when they are needed. */
   private final Iterator<byte[]> laterParts;
 
+  private final boolean isTransferable;
+
   /**
    * Takes ownership of all buffers. {@code start} has the connection's earlier output and the
    * frame's length.
    */
   SharedFrame(ByteBuf start, List<ByteBuf> sharedParts, Iterator<byte[]> laterParts) {
     this.laterParts = laterParts;
+    this.isTransferable = !laterParts.hasNext();
     parts = new ArrayDeque<>(sharedParts);
     parts.addFirst(start);
   }
@@ -50,6 +54,19 @@ final class SharedFrame {
       releaseFinishedPart();
     }
     return chunk;
+  }
+
+  /** Returns whether another thread may take the chunks, since none has to be produced. */
+  boolean isTransferable() {
+    return isTransferable;
+  }
+
+  /** Moves the unsent parts to a new frame. */
+  SharedFrame takeRemainder() {
+    ByteBuf first = parts.remove();
+    var remainder = new SharedFrame(first, List.copyOf(parts), Collections.emptyIterator());
+    parts.clear();
+    return remainder;
   }
 
   void release() {

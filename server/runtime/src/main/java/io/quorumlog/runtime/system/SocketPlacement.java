@@ -5,4 +5,9 @@ package io.quorumlog.runtime.system;
 interface SocketPlacement {
   /** Called on the connection's own loop after each read, with the loop that has the socket now. */
   SystemEventLoop selectLoop(SystemEventLoop currentLoop);
+
+  /** Like {@link #selectLoop}, for a socket whose writes are worth a hand-off at any load. */
+  default SystemEventLoop selectBulkLoop(SystemEventLoop currentLoop) {
+    return selectLoop(currentLoop);
+  }
 }

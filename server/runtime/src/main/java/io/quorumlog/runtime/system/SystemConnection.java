@@ -35,6 +35,9 @@ final class SystemConnection implements Connection {
   /** A larger output buffer is queued on the channel instead of being grown further. */
   private static final int MAX_OUTPUT_BYTES = 128 * 1024;
 
+  /** Writing this much takes the loop ten times as long as a hand-off to a network thread. */
+  private static final int MIN_BULK_FRAME_BYTES = 512 * 1024;
+
   private static final WriteBufferWaterMark WATERMARK =
       new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
 
@@ -239,10 +242,11 @@ final class SystemConnection implements Connection {
   @Override
   public void sendSharedBuffers(List<ByteBuf> parts) {
     if (isClient && isWritable()) {
-      startSharedFrame(
-          parts.stream().mapToInt(ByteBuf::readableBytes).sum(),
-          parts,
-          Collections.emptyIterator());
+      int frameBytes = parts.stream().mapToInt(ByteBuf::readableBytes).sum();
+      if (channel != null && frameBytes >= MIN_BULK_FRAME_BYTES) {
+        channel.recordBulkFrame();
+      }
+      startSharedFrame(frameBytes, parts, Collections.emptyIterator());
     } else {
       Connection.super.sendSharedBuffers(parts);
     }
@@ -473,6 +477,8 @@ final class SystemConnection implements Connection {
     } else if (sharedFrame.isFinished()) {
       sharedFrame = null;
       scheduleFlush();
+    } else if (!channel.isOnOwnerLoop() && sharedFrame.isTransferable()) {
+      channel.writeFrame(sharedFrame.takeRemainder(), this::writeSharedChunk);
     } else {
       ByteBuf chunk = sharedFrame.takeChunk(loop.getAllocator());
       channel.writeAndFlush(chunk, () -> loop.scheduleSharedChunk(this::writeSharedChunk, true));

@@ -49,6 +49,7 @@ class MovableChannelTest {
   private static final int MAX_FRAME_BYTES = 1 << 20;
 
   private static final byte[] STREAMED_FRAME_REQUEST = {2, 7, 1, 8, 2, 8, 1, 8};
+  private static final byte[] SHARED_BUFFERS_REQUEST = {3, 1, 4, 1, 5, 9, 2, 6};
   private static final int STREAMED_PART_COUNT = 100_000;
   private static final byte[] SHARED_FRAME_REQUEST =
       "send the shared parts".getBytes(StandardCharsets.UTF_8);
@@ -56,6 +57,7 @@ class MovableChannelTest {
       IntStream.range(0, 500).mapToObj(MovableChannelTest::createPayload).toList();
 
   private final AtomicLong producedPartCount = new AtomicLong();
+  private final List<ByteBuf> sentBuffers = new CopyOnWriteArrayList<>();
   private final AtomicLong maxUnsentBytes = new AtomicLong();
   private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
   private final Set<String> callbackThreadNames = ConcurrentHashMap.newKeySet();
@@ -170,6 +172,37 @@ class MovableChannelTest {
   }
 
   @Test
+  void sendsSharedBuffersInOrderAndReleasesThemAlsoAfterDisconnect() throws Exception {
+    var expected = new ByteArrayOutputStream();
+    SHARED_PARTS.forEach(expected::writeBytes);
+    try (Socket socket = connect(endpoint)) {
+      for (int round = 0; round < 4; round++) {
+        writeFrame(socket, SHARED_BUFFERS_REQUEST);
+        writeFrame(socket, new byte[] {7});
+        assertThat(Arrays.mismatch(readFrame(socket), expected.toByteArray())).isEqualTo(-1);
+        assertThat(readFrame(socket)).containsExactly(7);
+      }
+    }
+    for (int smallFrameCount = 1; smallFrameCount <= 2; smallFrameCount++) {
+      try (Socket socket = connect(endpoint)) {
+        for (int count = 0; count < smallFrameCount; count++) {
+          writeFrame(socket, new byte[] {7});
+          assertThat(readFrame(socket)).containsExactly(7);
+        }
+        writeFrame(socket, SHARED_BUFFERS_REQUEST);
+        socket.getInputStream().skipNBytes(100_000);
+      }
+    }
+
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+    while (sentBuffers.stream().anyMatch(buffer -> buffer.refCnt() > 0)) {
+      assertThat(System.nanoTime()).as("time until all are released").isLessThan(deadlineNanos);
+      Thread.sleep(10);
+    }
+    assertThat(sentBuffers).hasSize(6 * SHARED_PARTS.size());
+  }
+
+  @Test
   void producesStreamedFrameAsTheClientReads() throws IOException {
     try (Socket socket = connect(endpoint)) {
       writeFrame(socket, STREAMED_FRAME_REQUEST);
@@ -229,6 +262,13 @@ class MovableChannelTest {
                 .iterator());
       } else if (frame.equals(Unpooled.wrappedBuffer(SHARED_FRAME_REQUEST))) {
         connection.sendSharedFrame(SHARED_PARTS);
+      } else if (frame.equals(Unpooled.wrappedBuffer(SHARED_BUFFERS_REQUEST))) {
+        List<ByteBuf> buffers =
+            SHARED_PARTS.stream()
+                .map(part -> owner.getAllocator().buffer(part.length).writeBytes(part))
+                .toList();
+        sentBuffers.addAll(buffers);
+        connection.sendSharedBuffers(buffers);
       } else {
         connection.sendFrame(output -> output.writeBytes(frame));
       }
