@@ -105,6 +105,11 @@ final class ColdReader {
         planRead(partitionId, log, segments, slice, toOffset, maxBytes), onFilled, onFailure);
   }
 
+  /** Lets consumers' reads yield to WAL syncs. */
+  void recordSync(long durationNanos) {
+    pool.recordSync(durationNanos);
+  }
+
   BacklogCache getBacklogCache() {
     return backlogCache;
   }

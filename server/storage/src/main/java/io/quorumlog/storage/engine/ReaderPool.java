@@ -93,6 +93,8 @@ final class ReaderPool {
   private final SequencedSet<PendingRead<?>> unfinishedReads = new LinkedHashSet<>();
 
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+  private final ReadConcurrency concurrency;
+  private int consumerTurnCount;
   private long nextReadNumber;
   private Priority lastPriority = Priority.CONSUMER;
   private boolean isDispatchScheduled;
@@ -101,6 +103,7 @@ final class ReaderPool {
     this.loop = loop;
     this.maxThreadCount = maxThreadCount;
     this.readerFactory = readerFactory;
+    this.concurrency = new ReadConcurrency(maxThreadCount);
   }
 
   /** Runs {@code read}, then one of the callbacks on the loop. Reads finish in any order. */
@@ -125,6 +128,10 @@ final class ReaderPool {
   void runAfterReads(ThreadTask task, Runnable onComplete) {
     barriers.add(new Barrier(nextReadNumber, task, onComplete));
     startPassedBarriers();
+  }
+
+  void recordSync(long durationNanos) {
+    concurrency.recordSync(loop.getNanos(), durationNanos, consumerTurnCount > 0);
   }
 
   private void expediteRead(PendingRead<?> read) {
@@ -162,12 +169,23 @@ final class ReaderPool {
       while (reads.size() < readCount) {
         reads.add(queue.removeFirst());
       }
-      thread
-          .worker()
-          .computeResult(
-              () -> runTurn(thread.readers(), reads),
-              startedCount -> finishTurn(thread, reads, startedCount));
+      startTurn(thread, reads, priority != Priority.INTERNAL);
     }
+  }
+
+  private void startTurn(ReaderThread thread, List<PendingRead<?>> reads, boolean isForConsumer) {
+    consumerTurnCount += isForConsumer ? 1 : 0;
+    thread
+        .worker()
+        .computeResult(
+            () -> runTurn(thread.readers(), reads),
+            startedCount -> {
+              if (isForConsumer) {
+                consumerTurnCount--;
+                concurrency.recordRead(loop.getNanos());
+              }
+              finishTurn(thread, reads, startedCount);
+            });
   }
 
   /** Returns the queue that gets the next turn, or null if none can start now. */
@@ -177,6 +195,9 @@ final class ReaderPool {
       return null;
     }
     boolean hasInternalReads = !getQueue(Priority.INTERNAL).isEmpty();
+    if (consumerTurnCount >= concurrency.getLimit(loop.getNanos())) {
+      return hasInternalReads ? Priority.INTERNAL : null;
+    }
     if (!getQueue(Priority.CONSUMER).isEmpty()
         && (!hasInternalReads || lastPriority == Priority.INTERNAL)) {
       return Priority.CONSUMER;

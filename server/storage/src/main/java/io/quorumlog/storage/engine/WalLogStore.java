@@ -441,6 +441,7 @@ public final class WalLogStore implements LogStore {
 
   private void handleSync() {
     coarseTimeMillis = 0;
+    coldReader.recordSync(wal.getLastSyncNanos());
     checkpointer.startIfDue();
     diskSpace.pollIfDue(getSyncedPosition());
     notifySyncListeners();
