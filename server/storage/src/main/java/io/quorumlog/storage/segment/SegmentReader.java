@@ -179,59 +179,73 @@ public final class SegmentReader implements Closeable {
    */
   public ByteBuf readBlock(Segment segment, SegmentBlock block, int readAheadBytes)
       throws IOException {
-    return readBlock(segment, block, readAheadBytes, new byte[block.sizeBytes()]);
+    return checkBatches(segment, block, readBytes(segment, block, readAheadBytes));
   }
 
   /** Like {@link #readBlock}, but the result is valid only until the next call. */
   ByteBuf readTransientBlock(Segment segment, SegmentBlock block, int readAheadBytes)
       throws IOException {
-    return readBlock(segment, block, readAheadBytes, getBlockBuffer(block.sizeBytes()));
-  }
-
-  /** Returns an array of at least {@code sizeBytes} that the next call may return again. */
-  private byte[] getBlockBuffer(int sizeBytes) {
-    if (sizeBytes > MAX_REUSED_BLOCK_BYTES) {
-      return new byte[sizeBytes];
-    }
-    if (blockBuffer.length < sizeBytes) {
-      blockBuffer = new byte[Math.min(2 * sizeBytes, MAX_REUSED_BLOCK_BYTES)];
-    }
-    return blockBuffer;
+    return checkBatches(segment, block, readBytes(segment, block, readAheadBytes, true));
   }
 
   /** Returns the verified bytes of {@code block}, whatever they encode. */
   public ByteBuf readBytes(Segment segment, SegmentBlock block, int readAheadBytes)
       throws IOException {
-    return readBytes(segment, block, readAheadBytes, new byte[block.sizeBytes()]);
+    return readBytes(segment, block, readAheadBytes, false);
   }
 
-  private ByteBuf readBytes(Segment segment, SegmentBlock block, int readAheadBytes, byte[] target)
+  private ByteBuf readBytes(
+      Segment segment, SegmentBlock block, int readAheadBytes, boolean isTransient)
       throws IOException {
-    ByteBuffer bytes = ByteBuffer.wrap(target, 0, block.sizeBytes());
+    ByteBuffer bytes = loadBytes(segment, block, readAheadBytes, isTransient);
+    if (SegmentBlock.computeChecksum(bytes.duplicate()) != block.checksum()) {
+      clearCache();
+      throw new DamagedDataException(
+          "checksum mismatch in %s at fileOffset=%d"
+              .formatted(segment.getFileName(), block.fileOffset()));
+    }
+    return bytes.isDirect()
+        ? Unpooled.wrappedBuffer(bytes)
+        : Unpooled.wrappedBuffer(bytes.array()).writerIndex(block.sizeBytes());
+  }
+
+  private ByteBuffer loadBytes(
+      Segment segment, SegmentBlock block, int readAheadBytes, boolean isTransient)
+      throws IOException {
     String name = segment.getFileName();
-    if (reader.containsRange(name, block.fileOffset(), block.sizeBytes())) {
-      reader.readRange(name, block.fileOffset(), bytes, 0);
-    } else {
-      long readAheadOffset = findReadAheadOffset(segment, block, readAheadBytes);
+    long readAheadOffset = 0;
+    if (!reader.containsRange(name, block.fileOffset(), block.sizeBytes())) {
+      readAheadOffset = findReadAheadOffset(segment, block, readAheadBytes);
       if (readAheadBytes > 0
           && Math.max(block.sizeBytes(), readAheadOffset - block.fileOffset())
               < MIN_UNCACHED_BYTES) {
+        ByteBuffer bytes = getBlockBuffer(block.sizeBytes(), isTransient);
         pageCache.readRangeAndAhead(reader, segment, block.fileOffset(), bytes);
-      } else {
-        reader.readRange(name, block.fileOffset(), bytes, readAheadOffset);
+        return bytes.flip();
       }
     }
-    if (SegmentBlock.computeChecksum(bytes.flip()) != block.checksum()) {
-      clearCache();
-      throw new DamagedDataException(
-          "checksum mismatch in %s at fileOffset=%d".formatted(name, block.fileOffset()));
+    ByteBuffer view = reader.viewRange(name, block.fileOffset(), block.sizeBytes(), readAheadOffset);
+    if (isTransient && view.remaining() == block.sizeBytes()) {
+      return view;
     }
-    return Unpooled.wrappedBuffer(target).writerIndex(block.sizeBytes());
+    ByteBuffer bytes = getBlockBuffer(block.sizeBytes(), isTransient).put(view);
+    reader.readRange(name, block.fileOffset() + bytes.position(), bytes, readAheadOffset);
+    return bytes.flip();
   }
 
-  private ByteBuf readBlock(Segment segment, SegmentBlock block, int readAheadBytes, byte[] target)
-      throws IOException {
-    ByteBuf batches = readBytes(segment, block, readAheadBytes, target);
+  /** If {@code isTransient}, the next call may return the same memory. */
+  private ByteBuffer getBlockBuffer(int sizeBytes, boolean isTransient) {
+    if (!isTransient || sizeBytes > MAX_REUSED_BLOCK_BYTES) {
+      return ByteBuffer.allocate(sizeBytes);
+    }
+    if (blockBuffer.length < sizeBytes) {
+      blockBuffer = new byte[Math.min(2 * sizeBytes, MAX_REUSED_BLOCK_BYTES)];
+    }
+    return ByteBuffer.wrap(blockBuffer, 0, sizeBytes);
+  }
+
+  private static ByteBuf checkBatches(Segment segment, SegmentBlock block, ByteBuf batches)
+      throws DamagedDataException {
     for (int index = 0; index < block.sizeBytes(); ) {
       int remainingBytes = block.sizeBytes() - index;
       int batchBytes =
