@@ -164,8 +164,7 @@ final class BacklogReads {
         waitingTargets.remove();
         continue;
       }
-      int maxBytes =
-          Math.min(target.computeLimitBytes(), getMaxReadBytes());
+      int maxBytes = Math.min(target.computeLimitBytes(), getMaxReadBytes());
       long freeBytes = reservationBytes - claimedBytes;
       if (2 * freeBytes < maxBytes) {
         break;
@@ -183,9 +182,14 @@ final class BacklogReads {
     long remainingBytes = claimedBytes;
     for (boolean isServed : new boolean[] {false, true}) {
       for (Target target : targetsByKey.values()) {
-        if (remainingBytes > 0 && target.slices.isEmpty() != isServed && !target.hasFailed && target.isReadable()) {
+        if (remainingBytes > 0
+            && target.slices.isEmpty() != isServed
+            && !target.hasFailed
+            && target.isReadable()) {
           ReadableLog log = target.replica.getLog();
-          int maxBytes = log.computeReadLimitBytes(target.nextOffset, Math.min(target.maxBytes, getMaxReadBytes()));
+          int maxBytes =
+              log.computeReadLimitBytes(
+                  target.nextOffset, Math.min(target.maxBytes, getMaxReadBytes()));
           log.readAhead(target.nextOffset, maxBytes);
           remainingBytes -= maxBytes;
         }

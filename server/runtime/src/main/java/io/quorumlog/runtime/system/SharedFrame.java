@@ -1,11 +1,11 @@
 package io.quorumlog.runtime.system;
 
-import java.util.Collections;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.runtime.CompositeOutput;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 

@@ -32,7 +32,10 @@ final class BacklogCache {
      * @return an action that gives the read the priority of one that a consumer waits for
      */
     Runnable loadBatches(
-        long fromOffset, int maxBytes, boolean isReadAhead, Consumer<@Nullable SharedSlice> callback);
+        long fromOffset,
+        int maxBytes,
+        boolean isReadAhead,
+        Consumer<@Nullable SharedSlice> callback);
   }
 
   /** The result of one read, which may still be running. */
@@ -114,7 +117,8 @@ final class BacklogCache {
       Entry entry = new Entry(this, fromOffset);
       entriesByOffset.put(fromOffset, entry);
       entry.expediter =
-          loader.loadBatches(fromOffset, maxBytes, isReadAhead, batches -> finishLoad(entry, batches));
+          loader.loadBatches(
+              fromOffset, maxBytes, isReadAhead, batches -> finishLoad(entry, batches));
       return entry;
     }
   }

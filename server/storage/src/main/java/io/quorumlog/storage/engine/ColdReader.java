@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.segment.SharedSlice;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -22,6 +21,7 @@ import io.quorumlog.storage.segment.PagePool;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentReader;
+import io.quorumlog.storage.segment.SharedSlice;
 import io.quorumlog.storage.segment.SliceBuilder;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
@@ -76,7 +76,8 @@ final class ColdReader {
         new BacklogCache(
             loop,
             budget.limitBytes(
-                MemoryBudget.Pool.BACKLOG_CACHE, settings.get(StorageSettings.BACKLOG_CACHE_BYTES)));
+                MemoryBudget.Pool.BACKLOG_CACHE,
+                settings.get(StorageSettings.BACKLOG_CACHE_BYTES)));
     int threadCount = settings.get(StorageSettings.READ_THREADS);
     int walBufferBytes = WalSector.getIoBufferBytes(settings);
     int fileCount = Math.ceilDiv(2 * OpenFiles.MAX_OPEN_FILES, Math.max(2, threadCount));
@@ -122,7 +123,7 @@ final class ColdReader {
       long fromOffset,
       int maxBytes,
       ReaderPool.Priority priority,
-      Consumer<SharedSlice> onRead,
+      Consumer<? super SharedSlice> onRead,
       Consumer<IOException> onFailure) {
     var slice = new BufferSlice(fromOffset, loop.getAllocator(), maxBytes);
     return pool.submitRead(

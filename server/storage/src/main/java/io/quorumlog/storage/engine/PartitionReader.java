@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.segment.SharedSlice;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.storage.LogSlice;
@@ -8,6 +7,7 @@ import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.file.DamagedDataException;
+import io.quorumlog.storage.segment.SharedSlice;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TimestampScan;
@@ -144,7 +144,8 @@ final class PartitionReader {
     int plannedResetCount = resetCount;
     Consumer<@Nullable SharedSlice> onRead =
         slice -> {
-          if (slice != null && (resetCount != plannedResetCount || fromOffset < state.startOffset)) {
+          if (slice != null
+              && (resetCount != plannedResetCount || fromOffset < state.startOffset)) {
             slice.release();
             callback.accept(null);
           } else {
@@ -181,7 +182,10 @@ final class PartitionReader {
   }
 
   private Runnable loadBatches(
-      long fromOffset, int maxBytes, boolean isReadAhead, Consumer<@Nullable SharedSlice> callback) {
+      long fromOffset,
+      int maxBytes,
+      boolean isReadAhead,
+      Consumer<@Nullable SharedSlice> callback) {
     int plannedResetCount = resetCount;
     return store
         .getColdReader()
@@ -192,7 +196,7 @@ final class PartitionReader {
             fromOffset,
             maxBytes,
             isReadAhead ? ReaderPool.Priority.READ_AHEAD : ReaderPool.Priority.CONSUMER,
-            callback::accept,
+            callback,
             error -> {
               handleReadFailure(plannedResetCount, state.locateDamage(fromOffset), error);
               callback.accept(null);

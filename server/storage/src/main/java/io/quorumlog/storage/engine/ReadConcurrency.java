@@ -44,7 +44,8 @@ final class ReadConcurrency {
     lastSyncEndNanos = nowNanos;
     if (!isReadRunning && lastReadNanos < nowNanos - durationNanos) {
       undisturbedSyncNanos +=
-          (durationNanos - undisturbedSyncNanos) / (undisturbedSyncNanos == 0 ? 1 : SYNCS_PER_DECISION);
+          (durationNanos - undisturbedSyncNanos)
+              / (undisturbedSyncNanos == 0 ? 1 : SYNCS_PER_DECISION);
       return;
     }
     disturbedSyncSumNanos += durationNanos;

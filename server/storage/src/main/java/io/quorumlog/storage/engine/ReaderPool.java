@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -86,8 +88,7 @@ final class ReaderPool {
   private final Supplier<FileReaders> readerFactory;
   private final List<ReaderThread> threads = new ArrayList<>();
   private final ArrayDeque<ReaderThread> idleThreads = new ArrayDeque<>();
-  private final List<SequencedSet<PendingRead<?>>> queues =
-      List.of(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
+  private final Map<Priority, SequencedSet<PendingRead<?>>> queues = new EnumMap<>(Priority.class);
 
   /** Queued and running reads, oldest first. */
   private final SequencedSet<PendingRead<?>> unfinishedReads = new LinkedHashSet<>();
@@ -156,7 +157,7 @@ final class ReaderPool {
   }
 
   private SequencedSet<PendingRead<?>> getQueue(Priority priority) {
-    return queues.get(priority.ordinal());
+    return queues.computeIfAbsent(priority, _ -> new LinkedHashSet<>());
   }
 
   private void dispatchReads() {
@@ -236,7 +237,10 @@ final class ReaderPool {
 
   private void finishTurn(ReaderThread thread, List<PendingRead<?>> reads, int startedCount) {
     idleThreads.addLast(thread);
-    reads.subList(startedCount, reads.size()).reversed().forEach(read -> getQueue(read.priority).addFirst(read));
+    reads
+        .subList(startedCount, reads.size())
+        .reversed()
+        .forEach(read -> getQueue(read.priority).addFirst(read));
     List<Runnable> completions = new ArrayList<>(startedCount);
     for (PendingRead<?> read : reads.subList(0, startedCount)) {
       if (read.completion == null) {

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.state.Extent;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -18,6 +17,7 @@ import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.cleaner.CompactionPermit;
 import io.quorumlog.storage.cleaner.CompactionRequest;
 import io.quorumlog.storage.cleaner.RangePatch;
+import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.RetentionLimits;
 import io.quorumlog.storage.state.SpillState;

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.runtime.CompositeOutput;
-import io.quorumlog.storage.LogSlice;
 
 /** A slice in one reference-counted buffer, which a socket can send as it is. */
 public final class BufferSlice extends SliceBuilder {

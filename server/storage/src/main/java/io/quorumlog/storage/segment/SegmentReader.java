@@ -204,9 +204,7 @@ public final class SegmentReader implements Closeable {
           "checksum mismatch in %s at fileOffset=%d"
               .formatted(segment.getFileName(), block.fileOffset()));
     }
-    return bytes.isDirect()
-        ? Unpooled.wrappedBuffer(bytes)
-        : Unpooled.wrappedBuffer(bytes.array()).writerIndex(block.sizeBytes());
+    return Unpooled.wrappedBuffer(bytes);
   }
 
   private ByteBuffer loadBytes(
@@ -224,7 +222,8 @@ public final class SegmentReader implements Closeable {
         return bytes.flip();
       }
     }
-    ByteBuffer view = reader.viewRange(name, block.fileOffset(), block.sizeBytes(), readAheadOffset);
+    ByteBuffer view =
+        reader.viewRange(name, block.fileOffset(), block.sizeBytes(), readAheadOffset);
     if (isTransient && view.remaining() == block.sizeBytes()) {
       return view;
     }

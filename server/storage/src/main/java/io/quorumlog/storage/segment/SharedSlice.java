@@ -28,7 +28,10 @@ public record SharedSlice(
     while (fromIndex < endIndex && BatchHeader.getEndOffset(buffer, fromIndex) <= fromOffset) {
       fromIndex += BatchHeader.getBatchSizeBytes(buffer, fromIndex);
     }
-    if (fromIndex == startIndex && sizeBytes > 0 && sizeBytes <= maxBytes && endOffset <= toOffset) {
+    if (fromIndex == startIndex
+        && sizeBytes > 0
+        && sizeBytes <= maxBytes
+        && endOffset <= toOffset) {
       buffer.retain();
       return this;
     }
