@@ -11,9 +11,11 @@ import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
@@ -21,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries calls to other brokers, on one {@link Service#TRANSACTIONS} connection to each. Those
- * brokers do not become peers, so failure detection does not observe these connections.
+ * brokers do not become peers, so failure detection does not observe these connections, and moves
+ * no leadership when one is cut. A third broker therefore forwards the calls for a receiver that
+ * has stopped responding, until a new connection succeeds.
  */
 final class BrokerLinks {
   static final Verification UNAVAILABLE = new Verification(Errors.COORDINATOR_NOT_AVAILABLE, 0);
@@ -33,14 +37,26 @@ final class BrokerLinks {
   /** The first frame. A broker of a restored copy has the cluster's id, but another address. */
   record Greeting(UUID clusterId, int senderId, Endpoint senderEndpoint) {}
 
-  record Request(long callId, LeaderCall call) {}
+  record Request(long callId, int receiverId, LeaderCall call) {}
 
   record Response(long callId, short errorCode, int transactionNumber) {}
+
+  /** Exceeds the time for which a coordinator lets a call wait. */
+  static final long RESPONSE_TIMEOUT_NANOS = ActiveTransaction.MAX_WAIT_NANOS * 3 / 2;
+
+  /** A call that waits for its response. */
+  interface SentCall {
+    void cancel();
+
+    /** Closes the call's connection, unless that has delivered other responses meanwhile. */
+    void handleTimeout();
+  }
 
   private final EventLoop loop;
   private final MetadataView metadata;
   private final int brokerId;
   private final Map<Integer, Link> linksByBrokerId = new HashMap<>();
+  private final Set<Integer> unreachableIds = new HashSet<>();
   private long lastCallId;
 
   BrokerLinks(EventLoop loop, MetadataView metadata, int brokerId) {
@@ -58,13 +74,17 @@ final class BrokerLinks {
       public void handleFrame(ByteBuf frame) {
         if (isGreeted) {
           Request request = REQUEST_CODEC.decodeFully(frame);
-          handler.handleCall(
-              request.call(),
+          Consumer<Verification> responder =
               result ->
                   connection.sendMessage(
                       RESPONSE_CODEC,
                       new Response(
-                          request.callId(), result.error().code(), result.transactionNumber())));
+                          request.callId(), result.error().code(), result.transactionNumber()));
+          if (request.receiverId() == brokerId) {
+            handler.handleCall(request.call(), responder);
+          } else {
+            forwardCall(request, responder);
+          }
           return;
         }
         Greeting greeting = GREETING_CODEC.decodeFully(frame);
@@ -83,28 +103,44 @@ final class BrokerLinks {
    * Sends {@code call} once. {@code callback} gets the response, or {@link #UNAVAILABLE} if the
    * connection closes first.
    *
-   * @return the action that cancels the call, or null if it was not sent
+   * @return null if the call was not sent
    */
-  @Nullable Runnable sendCall(int receiverId, LeaderCall call, Consumer<Verification> callback) {
+  @Nullable SentCall sendCall(int receiverId, LeaderCall call, Consumer<Verification> callback) {
     Link link = openLink(receiverId);
-    if (link == null || !link.connection.isWritable()) {
-      return null;
+    if (link != null && unreachableIds.contains(receiverId)) {
+      link.closeIfSilent();
+      link = openLink(selectRelayId(receiverId));
     }
-    long callId = ++lastCallId;
-    if (link.callbacksById.isEmpty()) {
-      link.lastActivityNanos = loop.getNanos();
-    }
-    link.callbacksById.put(callId, callback);
-    link.connection.sendMessage(REQUEST_CODEC, new Request(callId, call));
-    return () -> link.callbacksById.remove(callId);
+    return link == null ? null : link.sendCall(receiverId, call, callback);
   }
 
-  /** Closes the connection to {@code receiverId} if it has been silent for {@code silenceNanos}. */
-  void closeSilentLink(int receiverId, long silenceNanos) {
-    Link link = linksByBrokerId.get(receiverId);
-    if (link != null && loop.getNanos() - link.lastActivityNanos >= silenceNanos) {
-      link.close();
+  private void forwardCall(Request request, Consumer<Verification> responder) {
+    Link link = openLink(request.receiverId());
+    SentCall sent =
+        link == null ? null : link.sendCall(request.receiverId(), request.call(), responder);
+    if (sent == null) {
+      responder.accept(UNAVAILABLE);
+    } else {
+      loop.schedule(
+          RESPONSE_TIMEOUT_NANOS,
+          () -> {
+            sent.handleTimeout();
+            sent.cancel();
+          });
     }
+  }
+
+  /** Returns {@code receiverId} if no other broker is known to be reachable. */
+  private int selectRelayId(int receiverId) {
+    List<Integer> candidateIds =
+        metadata.getImage().getBrokers().stream()
+            .filter(broker -> broker.state() == BrokerRegistration.State.ACTIVE)
+            .map(BrokerRegistration::brokerId)
+            .filter(candidateId -> candidateId != brokerId && !unreachableIds.contains(candidateId))
+            .toList();
+    return candidateIds.isEmpty()
+        ? receiverId
+        : candidateIds.get(loop.getRandom().nextInt(candidateIds.size()));
   }
 
   private @Nullable Link openLink(int receiverId) {
@@ -139,8 +175,8 @@ final class BrokerLinks {
     final Connection connection;
     final Map<Long, Consumer<Verification>> callbacksById = new LinkedHashMap<>();
 
-    /** When the last response arrived, or the link stopped being idle. */
-    long lastActivityNanos;
+    /** When the last response arrived, or the link began to wait for one. */
+    long lastActivityNanos = loop.getNanos();
 
     Link(BrokerRegistration receiver) {
       this.receiver = receiver;
@@ -148,6 +184,37 @@ final class BrokerLinks {
           loop.getNetwork()
               .connect(
                   receiver.brokerId(), receiver.internalEndpoint(), Service.TRANSACTIONS, this);
+    }
+
+    @Nullable SentCall sendCall(int receiverId, LeaderCall call, Consumer<Verification> callback) {
+      if (!connection.isWritable()) {
+        closeIfSilent();
+        return null;
+      }
+      long callId = ++lastCallId;
+      if (callbacksById.isEmpty()) {
+        lastActivityNanos = loop.getNanos();
+      }
+      callbacksById.put(callId, callback);
+      connection.sendMessage(REQUEST_CODEC, new Request(callId, receiverId, call));
+      return new SentCall() {
+        @Override
+        public void cancel() {
+          callbacksById.remove(callId);
+        }
+
+        @Override
+        public void handleTimeout() {
+          if (callbacksById.containsKey(callId)) {
+            closeIfSilent();
+          }
+        }
+      };
+    }
+
+    @Override
+    public void handleConnect() {
+      unreachableIds.remove(receiver.brokerId());
     }
 
     @Override
@@ -163,7 +230,14 @@ final class BrokerLinks {
 
     @Override
     public void handleClose(CloseReason reason) {
+      unreachableIds.add(receiver.brokerId());
       close();
+    }
+
+    void closeIfSilent() {
+      if (loop.getNanos() - lastActivityNanos >= RESPONSE_TIMEOUT_NANOS) {
+        handleClose(CloseReason.ERROR);
+      }
     }
 
     void close() {

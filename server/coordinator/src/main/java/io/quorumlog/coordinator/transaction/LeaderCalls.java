@@ -11,6 +11,7 @@ import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
+import io.quorumlog.runtime.Timer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * answer: after an error or a timeout, and at once when the leader changes.
  */
 public final class LeaderCalls {
-  private static final long ATTEMPT_TIMEOUT_NANOS = ActiveTransaction.MAX_WAIT_NANOS * 3 / 2;
+
   private static final long VERIFICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -149,8 +150,8 @@ public final class LeaderCalls {
     /** Identifies the attempt whose result counts. */
     private int attemptNumber;
 
-    /** Cancels the outstanding call or the backoff. */
-    private @Nullable Runnable cancellation;
+    private BrokerLinks.@Nullable SentCall sentCall;
+    private @Nullable Timer backoff;
 
     Delivery(LeaderCall call, BooleanSupplier isNeeded, Consumer<Verification> callback) {
       this.call = call;
@@ -177,8 +178,10 @@ public final class LeaderCalls {
       }
       if (!isNeeded.getAsBoolean()) {
         complete(BrokerLinks.UNAVAILABLE);
-      } else if (loop.getNanos() - attemptStartNanos >= ATTEMPT_TIMEOUT_NANOS) {
-        links.closeSilentLink(leaderId, ATTEMPT_TIMEOUT_NANOS);
+      } else if (loop.getNanos() - attemptStartNanos >= BrokerLinks.RESPONSE_TIMEOUT_NANOS) {
+        if (sentCall != null) {
+          sentCall.handleTimeout();
+        }
         startAttempt();
       }
     }
@@ -206,8 +209,8 @@ public final class LeaderCalls {
                     call, result -> loop.execute(() -> resultHandler.accept(result))));
         return;
       }
-      cancellation = links.sendCall(leaderId, call, resultHandler);
-      if (cancellation == null) {
+      sentCall = links.sendCall(leaderId, call, resultHandler);
+      if (sentCall == null) {
         handleResult(BrokerLinks.UNAVAILABLE);
       }
     }
@@ -220,7 +223,7 @@ public final class LeaderCalls {
       }
       endAttempt();
       attemptStartNanos = loop.getNanos();
-      cancellation = loop.schedule(backoffNanos, this::startAttempt)::cancel;
+      backoff = loop.schedule(backoffNanos, this::startAttempt);
       backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
     }
 
@@ -232,9 +235,13 @@ public final class LeaderCalls {
 
     private void endAttempt() {
       attemptNumber++;
-      if (cancellation != null) {
-        cancellation.run();
-        cancellation = null;
+      if (sentCall != null) {
+        sentCall.cancel();
+        sentCall = null;
+      }
+      if (backoff != null) {
+        backoff.cancel();
+        backoff = null;
       }
     }
   }
