@@ -52,4 +52,5 @@ The proof already existed: a final WAL position comes from a clean shutdown, or 
 - A process with both its predecessor's address and a current copy of its disk counts as a restart. Take two runs: in one a sole replica loses power and boots. In the other
   it is cut off, and a block-level copy boots under its address. The controllers receive the same bytes in both. Refusing the second means an operator after every power loss.
 - A cleanly stopped sole replica needs the statement too, because the metadata does not record that a shutdown has completed.
-- Level 5 stores none of this, so it waits only for unfenced brokers.
+- Level 5 stores none of this, so it waits only for unfenced brokers. A model-run test deleted a topic there during a cut, raised the level, and lost 20 of 20 writes to its successor.
+  The raise now needs every registered broker to have applied all deletions. A broker that was unregistered at level 5 has left no trace to wait for.

@@ -113,6 +113,13 @@ final class DeletedTopicNames {
     return false;
   }
 
+  /** Returns whether an unfenced broker may lack a deletion that {@code pendingImage} has. */
+  boolean isDeletionPending(ClusterImage pendingImage) {
+    return unknownNameEndOffset > 0
+        || !endOffsetsByName.isEmpty()
+        || !pendingImage.getTopicDeletions().findNamesDeletedAfter(committed.getImage().getEndOffset()).isEmpty();
+  }
+
   /** Returns the record that releases the names whose conditions hold, or none. */
   List<MetadataRecord> planRelease(ClusterImage pendingImage) {
     Map<String, Reservation> pending = pendingImage.getHandovers().reservationsByName();

@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.controllerclient.message.ControllerRequest;
@@ -40,11 +41,11 @@ final class FeatureUpgrades {
     return List.of(new MetadataRecord.SetFeatureLevel(level));
   }
 
-  static Decision<ControllerResponse> decideUpgrade(
-      ClusterImage image, QuorumDescription quorum, ControllerRequest.RaiseFeatureLevel request) {
+  /** {@code isDeletionPending} is {@link DeletedTopicNames#isDeletionPending}. */
+static Decision<ControllerResponse> decideUpgrade(ClusterImage image, QuorumDescription quorum, boolean isDeletionPending, ControllerRequest.RaiseFeatureLevel request) {
     int currentLevel = image.getFeatures().level();
     String refusal =
-        request.level() == currentLevel ? null : findRefusal(image, quorum, request.level());
+        request.level() == currentLevel ? null : findRefusal(image, quorum, isDeletionPending, request.level());
     if (refusal != null) {
       return new Decision<>(List.of(), new ControllerResponse.Rejected(refusal));
     }
@@ -58,7 +59,7 @@ final class FeatureUpgrades {
   }
 
   private static @Nullable String findRefusal(
-      ClusterImage image, QuorumDescription quorum, int level) {
+      ClusterImage image, QuorumDescription quorum, boolean isDeletionPending, int level) {
     FeatureImage features = image.getFeatures();
     if (level < features.level()) {
       return "The level cannot be lowered from %d to %d, because the metadata log may hold records that need it."
@@ -75,11 +76,18 @@ final class FeatureUpgrades {
         blockingNodes.add("controller %d supports %s".formatted(controller.nodeId(), range));
       }
     }
+    // Those deletions have reserved no names, so every broker must be known to have applied them.
+    boolean hasUnreservedNames = !HandoverRule.isEnabled(image) && !image.getTopicDeletions().deletions().isEmpty();
     for (BrokerRegistration broker : image.getBrokers()) {
       FeatureRange range = features.getBrokerRange(broker.brokerId());
       if (!range.containsLevel(level)) {
         blockingNodes.add("broker %d supports %s".formatted(broker.brokerId(), range));
+      } else if (hasUnreservedNames && broker.state() == BrokerRegistration.State.FENCED) {
+        blockingNodes.add("broker %d is fenced and may still serve a deleted topic (reconnect it, or stop and unregister it)".formatted(broker.brokerId()));
       }
+    }
+    if (blockingNodes.isEmpty() && hasUnreservedNames && isDeletionPending) {
+      return "Level %d is blocked, because a broker may still serve a deleted topic: repeat the request.".formatted(level);
     }
     return blockingNodes.isEmpty()
         ? null

@@ -70,6 +70,25 @@ class FeatureLevelTest {
     assertRefused(NEW_LEVEL, "controller 103 is not connected", "broker 4 supports 5 to 5");
   }
 
+  /** Level 5 reserves no name, so that broker could serve the deleted topic beside a new one. */
+  @Test
+  void refusesUpgradeWhileBrokerMayServeDeletedTopic() {
+    cluster.getNodes().forEach(node -> restartNode(node, NEW_LEVEL));
+    cluster.createPartition("sole", List.of(1));
+    cluster.isolateNode(getNode(1));
+    assertThat(scenario.<String>callClient(callback -> requests.deleteTopic("sole", callback)).error()).isEqualTo(Errors.NONE);
+
+    assertRefused(NEW_LEVEL, "a deleted topic");
+    cluster.waitUntil("broker 1 is fenced", () -> cluster.isFenced(1));
+    scenario.runForMillis(1000);
+    assertRefused(NEW_LEVEL, "broker 1 is fenced");
+
+    scenario.network.heal();
+    scenario.waitUntilConverged();
+    scenario.runForMillis(500);
+    assertThat(raiseLevel(false)).isEqualTo(Errors.NONE);
+  }
+
   @Test
   void neverAddsOldControllerThatWasDownDuringUpgrade() {
     ClusterNode oldController = getNode(106);
