@@ -117,7 +117,10 @@ final class DeletedTopicNames {
   boolean isDeletionPending(ClusterImage pendingImage) {
     return unknownNameEndOffset > 0
         || !endOffsetsByName.isEmpty()
-        || !pendingImage.getTopicDeletions().findNamesDeletedAfter(committed.getImage().getEndOffset()).isEmpty();
+        || !pendingImage
+            .getTopicDeletions()
+            .findNamesDeletedAfter(committed.getImage().getEndOffset())
+            .isEmpty();
   }
 
   /** Returns the record that releases the names whose conditions hold, or none. */

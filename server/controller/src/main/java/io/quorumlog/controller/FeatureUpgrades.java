@@ -1,8 +1,8 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
+import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -42,10 +42,16 @@ final class FeatureUpgrades {
   }
 
   /** {@code isDeletionPending} is {@link DeletedTopicNames#isDeletionPending}. */
-static Decision<ControllerResponse> decideUpgrade(ClusterImage image, QuorumDescription quorum, boolean isDeletionPending, ControllerRequest.RaiseFeatureLevel request) {
+  static Decision<ControllerResponse> decideUpgrade(
+      ClusterImage image,
+      QuorumDescription quorum,
+      boolean isDeletionPending,
+      ControllerRequest.RaiseFeatureLevel request) {
     int currentLevel = image.getFeatures().level();
     String refusal =
-        request.level() == currentLevel ? null : findRefusal(image, quorum, isDeletionPending, request.level());
+        request.level() == currentLevel
+            ? null
+            : findRefusal(image, quorum, isDeletionPending, request.level());
     if (refusal != null) {
       return new Decision<>(List.of(), new ControllerResponse.Rejected(refusal));
     }
@@ -77,17 +83,21 @@ static Decision<ControllerResponse> decideUpgrade(ClusterImage image, QuorumDesc
       }
     }
     // Those deletions have reserved no names, so every broker must be known to have applied them.
-    boolean hasUnreservedNames = !HandoverRule.isEnabled(image) && !image.getTopicDeletions().deletions().isEmpty();
+    boolean hasUnreservedNames =
+        !HandoverRule.isEnabled(image) && !image.getTopicDeletions().deletions().isEmpty();
     for (BrokerRegistration broker : image.getBrokers()) {
       FeatureRange range = features.getBrokerRange(broker.brokerId());
       if (!range.containsLevel(level)) {
         blockingNodes.add("broker %d supports %s".formatted(broker.brokerId(), range));
       } else if (hasUnreservedNames && broker.state() == BrokerRegistration.State.FENCED) {
-        blockingNodes.add("broker %d is fenced and may still serve a deleted topic (reconnect it, or stop and unregister it)".formatted(broker.brokerId()));
+        blockingNodes.add(
+            "broker %d is fenced and may still serve a deleted topic (reconnect it, or stop and unregister it)"
+                .formatted(broker.brokerId()));
       }
     }
     if (blockingNodes.isEmpty() && hasUnreservedNames && isDeletionPending) {
-      return "Level %d is blocked, because a broker may still serve a deleted topic: repeat the request.".formatted(level);
+      return "Level %d is blocked, because a broker may still serve a deleted topic: repeat the request."
+          .formatted(level);
     }
     return blockingNodes.isEmpty()
         ? null

@@ -163,7 +163,11 @@ final class Leadership {
           queries.describeQuorum(
               quorum ->
                   pipeline.submitDecision(
-                      FeatureUpgrades.decideUpgrade(pipeline.getImage(), quorum, context.deletedNames().isDeletionPending(pipeline.getImage()), upgrade),
+                      FeatureUpgrades.decideUpgrade(
+                          pipeline.getImage(),
+                          quorum,
+                          context.deletedNames().isDeletionPending(pipeline.getImage()),
+                          upgrade),
                       responder));
       case ControllerRequest.Administer administer -> {
         if (!adminQueue.offerRequest(administer, responder)) {

@@ -88,7 +88,7 @@ class RecoverCommandTest {
     Path dataDirectory = cluster.getDirectory().getDataDirectory(3);
     Clients.waitUntil(
         "broker 3 reports the saved records",
-        () -> readLog(3).contains("orders-0 was elected without this replica"));
+        () -> readLog(3).contains("Saved the records of orders-0 at offsets 1 to 1"));
     assertThat(Commands.runQuorumlog("dump", "diverged", dataDirectory).getSuccessfulOutput())
         .contains("topic=\"orders\"", "value=\"second\"")
         .doesNotContain("first");

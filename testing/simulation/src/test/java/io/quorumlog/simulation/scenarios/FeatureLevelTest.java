@@ -76,7 +76,9 @@ class FeatureLevelTest {
     cluster.getNodes().forEach(node -> restartNode(node, NEW_LEVEL));
     cluster.createPartition("sole", List.of(1));
     cluster.isolateNode(getNode(1));
-    assertThat(scenario.<String>callClient(callback -> requests.deleteTopic("sole", callback)).error()).isEqualTo(Errors.NONE);
+    assertThat(
+            scenario.<String>callClient(callback -> requests.deleteTopic("sole", callback)).error())
+        .isEqualTo(Errors.NONE);
 
     assertRefused(NEW_LEVEL, "a deleted topic");
     cluster.waitUntil("broker 1 is fenced", () -> cluster.isFenced(1));

@@ -3,6 +3,7 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulation.check.Observation;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.ProducerBatch;
 import io.quorumlog.simulation.replica.ProducerAgreement;
 import io.quorumlog.storage.PartitionLog;
@@ -163,6 +164,8 @@ class SpilledProducerTest {
     scenario.startBrokers(1, 2, 3);
     scenario.assertStaysLeaderless();
 
+    new AdminRequests(scenario.client, 2).confirmReplacedProcesses(scenario.cluster.getImage());
+    scenario.runForMillis(200);
     scenario.electUncleanLeaders(2);
 
     assertThat(scenario.waitForLeader()).isEqualTo(2);
