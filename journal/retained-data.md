@@ -20,6 +20,8 @@ So a replica with one record already took 2,100 bytes against a charge of 2,000,
 | Page extents from an index file | Not built. Retention, compaction and size estimates read them on the event loop, so each would need asynchronous I/O. The segments' indexes on disk already locate every block, and an extent only narrows that search |
 | One budget for the store, divided by size | Chosen. The heap follows the log count alone, and large logs keep their 64 |
 
+With three replicas, a replica took 2,280 bytes after one checkpoint. Its six extents, their share of the common ones and a quarter for compaction bring that to about 2,800, so it is charged 3,000.
+
 Dividing by size alone would give the small logs of a small store four extents while most of the budget is unused, so half is divided equally.
 
 ## Slow partitions and mixed lifetimes
@@ -40,3 +42,35 @@ join those blocks copies all the bulk data beside them. Likewise, a topic with s
 - A rewrite held the index entries of all its inputs, which for 16 segments of 30,000 sparse partitions is about 70 MB by calculation. `LiveBlockMerge` reads them as it goes.
 - Under light load the WAL's padding alone exceeds the limit on write amplification, so no merge would run where it is needed most. Merges now always get an eighth of what checkpoints write.
 - Each raised start offset made the cleaner read the indexes of all segments in the log's first extent, a fixed share of the store. It now stops at the log's first live block.
+
+### Measurements
+
+These are single runs of one real broker on a shared machine, so only the byte counts compare. In each round, 300 partitions got a batch of 170 bytes and one got 300 kB, with a
+checkpoint as soon as possible. One slow partition was then replayed after a restart. Each row includes those above it.
+
+| Bytes read per byte served | 200 rounds | 2,000 rounds |
+|---|---|---|
+| Before | 414 | 426 |
+| Segment classes | 21 | 23 |
+| Sparse merges get the write credit first | 37 | 8.0 |
+| No read-ahead until a second partition reads the file | 4.2 | 2.9 |
+
+**Wrong guess: that the classes would be enough.** A simulated test gave 3.8 with them alone. On the real broker, merges of the small dense segments were cheaper per removed
+file and took the credit. The row after that is worse for 200 rounds, where a few unmerged segments decide, at about 90 kB each. Of those, 64 KiB were read ahead for neighbors that nobody asked for.
+
+With 600 MB of which half expired after 5 s, the broker wrote 2.85 bytes per byte before and 2.41 with classes, and its segments held 1.11 and 1.00 times the live data.
+
+## Checkpoints are bounded, not incremental
+
+| In the same runs | 200 rounds | 2,000 rounds |
+|---|---|---|
+| Live heap | 14.0 MB | 14.4 MB |
+| Checkpoint file | 269 kB | 300 kB |
+| CPU of a restart | 4.2 s | 4.6 s |
+
+The old code had the same ratios here, because each log had reached its 64 extents after 200 rounds. What the budget changes is the level: 20,000 logs have at most 153,000 extents instead of 1.28 million.
+
+Moving the extents to a file that only some checkpoints rewrite was designed and not built. By calculation, 1,500 logs have 750 kB of extents, so both copies cost 5% of a 32 MiB checkpoint, and the file would
+save about three of those points. It would add two files whose loss discards every log, and a second list of extents in the heap.
+
+**Still proportional to the data:** the list of segments, at about 15 bytes each, and one background read of all segment indexes after each start, which is 0.2% of the data.

@@ -1,5 +1,7 @@
 package io.quorumlog.storage.segment;
 
+import org.jspecify.annotations.Nullable;
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.file.UncachedReader;
 import java.io.IOException;
@@ -36,6 +38,9 @@ public final class PageCache {
   private final ArrayDeque<Page> freePages = new ArrayDeque<>();
   private int period;
 
+  /** Indexed by file number. A collision only causes a read ahead. */
+  private final @Nullable PartitionId[] lastReaders = new PartitionId[1024];
+
   /**
    * One is held during each device read, so that threads which miss the same pages read them once.
    */
@@ -55,12 +60,26 @@ public final class PageCache {
   }
 
   /**
-   * Reads like {@link #readRange}. A miss also loads the following pages in the same device read,
-   * because they hold the topic's next partitions, which the same consumer or follower asks for.
+   * Reads {@code block} like {@link #readRange}. If another partition has read the same file, a miss
+   * also loads the following pages in the same device read, because they hold the topic's next
+   * partitions, which the same consumer or follower asks for.
    */
-  void readRangeAndAhead(UncachedReader reader, Segment segment, long fileOffset, ByteBuffer target)
+  void readBlockAndAhead(UncachedReader reader, Segment segment, SegmentBlock block, ByteBuffer target)
       throws IOException {
-    readRange(reader, segment, fileOffset, target, readAheadBytes);
+    int blockPageBytes = (int) (block.fileOffset() % PAGE_BYTES) + block.sizeBytes();
+    int loadBytes =
+        recordReader(segment, block.partitionId())
+            ? readAheadBytes
+            : Math.min(readAheadBytes, blockPageBytes);
+    readRange(reader, segment, block.fileOffset(), target, loadBytes);
+  }
+
+  /** Returns whether the previous reader of {@code segment} was another partition. */
+  private synchronized boolean recordReader(Segment segment, PartitionId partitionId) {
+    int index = Math.floorMod(segment.fileNumber(), lastReaders.length);
+    PartitionId previous = lastReaders[index];
+    lastReaders[index] = partitionId;
+    return previous != null && !previous.equals(partitionId);
   }
 
   /** Frees the pages that were not used since the previous call, so that the cache stays small. */

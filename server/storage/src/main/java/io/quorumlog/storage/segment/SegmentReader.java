@@ -218,7 +218,7 @@ public final class SegmentReader implements Closeable {
           && Math.max(block.sizeBytes(), readAheadOffset - block.fileOffset())
               < MIN_UNCACHED_BYTES) {
         ByteBuffer bytes = getBlockBuffer(block.sizeBytes(), isTransient);
-        pageCache.readRangeAndAhead(reader, segment, block.fileOffset(), bytes);
+        pageCache.readBlockAndAhead(reader, segment, block, bytes);
         return bytes.flip();
       }
     }
