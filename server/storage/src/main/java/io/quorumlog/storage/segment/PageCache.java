@@ -1,6 +1,5 @@
 package io.quorumlog.storage.segment;
 
-import org.jspecify.annotations.Nullable;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.file.UncachedReader;
@@ -10,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recently read pages of segments' indexes and small blocks, in direct memory. One page serves
@@ -60,11 +60,12 @@ public final class PageCache {
   }
 
   /**
-   * Reads {@code block} like {@link #readRange}. If another partition has read the same file, a miss
-   * also loads the following pages in the same device read, because they hold the topic's next
+   * Reads {@code block} like {@link #readRange}. If another partition has read the same file, a
+   * miss also loads the following pages in the same device read, because they hold the topic's next
    * partitions, which the same consumer or follower asks for.
    */
-  void readBlockAndAhead(UncachedReader reader, Segment segment, SegmentBlock block, ByteBuffer target)
+  void readBlockAndAhead(
+      UncachedReader reader, Segment segment, SegmentBlock block, ByteBuffer target)
       throws IOException {
     int blockPageBytes = (int) (block.fileOffset() % PAGE_BYTES) + block.sizeBytes();
     int loadBytes =

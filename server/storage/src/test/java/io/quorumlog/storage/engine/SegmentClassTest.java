@@ -92,13 +92,17 @@ class SegmentClassTest {
       appendCommitted(0, 100_000);
       harness.waitForCheckpoint();
     }
+    // The first extent is short, and the second has all other segments.
+    harness.openLog(0).advanceStartOffset(10);
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
     long initialReadCount = harness.disk.getReadCount();
 
-    harness.openLog(0).advanceStartOffset(2);
+    harness.openLog(0).advanceStartOffset(12);
     harness.waitForCheckpoint();
     harness.waitForCheckpoint();
 
-    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).hasSize(98);
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).hasSize(88);
     assertThat(harness.disk.getReadCount() - initialReadCount).isLessThan(10);
   }
 
@@ -109,8 +113,8 @@ class SegmentClassTest {
     List<TestBatch> batches = new ArrayList<>();
     for (long timestampMillis : List.of(900L, 100L, 100L, 500L, 600L, 600L, 600L)) {
       evenRetention = timestampMillis == 500 ? HOUR : WEEK;
-      batches.add(
-          new TestBatch(log.getEndOffset(), 0, -1, (short) -1, -1, List.of(timestampMillis), 10));
+      List<Long> timestamps = List.of(timestampMillis, 100L);
+      batches.add(new TestBatch(log.getEndOffset(), 0, -1, (short) -1, -1, timestamps, 10));
       log.appendBatches(batches.getLast().encode());
       log.advanceHighWatermark(log.getEndOffset());
       harness.waitForCheckpoint();
@@ -122,7 +126,7 @@ class SegmentClassTest {
     harness.assertContents(0, batches);
     harness.openLog(0).advanceStartOffset(1);
     assertThat(harness.findOffsetByTimestamp(harness.openLog(0), 400))
-        .isEqualTo(new TimestampSearch.Found(3, 500, 0));
+        .isEqualTo(new TimestampSearch.Found(6, 500, 0));
   }
 
   @Test
