@@ -23,6 +23,7 @@ Each link sends one snapshot at a time, which bounds those copies.
 ## What the design had to handle
 
 - **State ahead of the log.** Until the follower reaches the snapshot's offset, it would report duplicates of batches that it lacks. It therefore counts as damaged in elections. If it must lead all the same, it abandons the snapshot and rebuilds.
+  The offline `recover-metadata` at first missed that rule, which a model-run review found.
 - **Eviction during a transfer.** Eviction goes by offset, and all chunks lie below one offset. The old rule, no eviction while any restored entry is newer than the checkpoint, would evict nothing during a long transfer. The event loop now exempts only the producers of those chunks.
 - **Compaction overtakes a copy.** The leader does not track gaps. A follower that meets one ends its session and requests a snapshot.
 - **Expiry.** Chunks carry each producer's age. With the time of receipt, repeated moves would keep producers for ever.
@@ -36,4 +37,5 @@ So `DELETED_BATCH` and `FirstSequenceField` remain until that level is dropped. 
 
 A session that restarts before the log has reached the snapshot transfers the whole snapshot again. A leader that has lost producer state sends none until it has rebuilt it.
 
-`ProducerAgreement` compares the replicas' producers at the end of a seeded run.
+`ProducerAgreement` compares the replicas' producers at the end of a seeded run. Once seeds started at level 5, it reported that level's limit: a copy of a compacted or trimmed log
+has a later first sequence. Only that field is exempt, and only in those seeds.

@@ -1,5 +1,8 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.common.FeatureLevels;
+import org.junit.jupiter.api.Assertions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -27,6 +30,21 @@ class StoredLogsTest {
     written.addAll(harness.appendSynced(0, 2, 700));
     harness.machine.losePower();
     written.forEach(batch -> batches.add(batch.encode()));
+  }
+
+  @Test
+  void countsLogWithoutItsSnapshotAsIncomplete() throws IOException {
+    var copy = new StoreHarness(1);
+    copy.startStore();
+    copy.store.raiseFeatureLevel(FeatureLevels.LATEST);
+    copy.openLog(0).resetTo(5);
+    copy.openLog(0).setCaughtUpEpoch(3);
+    copy.openLog(0).startSnapshot(9);
+    copy.closeStore();
+
+    try (var logs = new StoredLogs(copy.disk.openRoot(), Assertions::fail)) {
+      assertThat(logs.listLogs().getFirst().damage()).isEqualTo(PartitionLog.Damage.LOST_TAIL);
+    }
   }
 
   @Test
