@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.TestCluster.Pending;
 import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.state.RecentMarkers;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -170,6 +173,30 @@ class TransactionAdmissionTest {
     writeMarker(PRODUCER_ID, 1, false);
     assertThat(copy.listAbortedTransactions(2, 4))
         .containsExactly(new AbortedTransaction(PRODUCER_ID, 0, 3, 4));
+  }
+
+  @Test
+  void leaderThatAbandonsItsSnapshotWritesTheAbortMarkerThatItHasMissed() {
+    openTransaction(0, 1);
+    cluster.runMillis(200);
+    cluster.cutLinks(3, 1, 2);
+    writeMarker(PRODUCER_ID, 1, false);
+    var lagging = (PartitionLog) cluster.getBroker(3).getLog(partition);
+    StateSnapshot snapshot = ((PartitionLog) getLog()).openSnapshot(0);
+    lagging.startSnapshot(snapshot.getOffset());
+    while (snapshot.hasMoreChunks()) {
+      snapshot.readChunk(lagging::addSnapshotChunk);
+    }
+    List.of(1, 2).forEach(cluster::crashAndFence);
+    cluster.controller.changePartition(partition, PartitionState.NO_LEADER);
+    cluster.runMillis(100);
+
+    cluster.controller.changePartition(partition, 3, 3);
+    cluster.waitForLeader(partition, 3);
+
+    assertThat(lagging.listOpenTransactions()).isEmpty();
+    assertThat(lagging.listAbortedTransactions(0, 2))
+        .containsExactly(new AbortedTransaction(PRODUCER_ID, 0, 1, 2));
   }
 
   private ReadableLog getLog() {

@@ -43,7 +43,10 @@ public final class StoredLogs implements Closeable {
   private static final int BUFFER_BYTES = 256 * 1024;
   private static final int PAGE_CACHE_BYTES = 8 << 20;
 
-  /** The offsets and the damage mark of one log. {@code highWatermark} is a lower bound. A log that lacks its state snapshot has lost its tail, as in an election. */
+  /**
+   * The offsets and the damage mark of one log. {@code highWatermark} is a lower bound. A log that
+   * lacks its state snapshot has lost its tail, as in an election.
+   */
   public record Summary(
       PartitionId partitionId,
       long startOffset,
@@ -144,7 +147,9 @@ public final class StoredLogs implements Closeable {
                     log.epochs.getLastEpoch(),
                     log.caughtUpEpoch,
                     log.getSizeBytes(),
-                    log.getDamage() == PartitionLog.Damage.NONE && log.needsSnapshot() ? PartitionLog.Damage.LOST_TAIL : log.getDamage())));
+                    log.getDamage() == PartitionLog.Damage.NONE && log.needsSnapshot()
+                        ? PartitionLog.Damage.LOST_TAIL
+                        : log.getDamage())));
     summaries.sort(Comparator.comparing(Summary::partitionId));
     return summaries;
   }

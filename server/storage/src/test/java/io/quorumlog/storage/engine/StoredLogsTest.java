@@ -1,16 +1,16 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.PartitionLog;
-import io.quorumlog.common.FeatureLevels;
-import org.junit.jupiter.api.Assertions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.FileNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

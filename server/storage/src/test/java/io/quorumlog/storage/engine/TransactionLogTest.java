@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.ActiveProducer;
 import io.quorumlog.storage.BatchHeader;
@@ -208,6 +209,23 @@ class TransactionLogTest {
         .hasSize(300)
         .filteredOn(producer -> producer.transactionOffset() >= 0)
         .containsExactly(new ActiveProducer(5, (short) 0, 10, 1, 11, 10));
+  }
+
+  @Test
+  void abortedTransactionsOfOneLogCountForAllUntilTheirRecordsAreDeleted() {
+    harness = new StoreHarness(1);
+    harness.settings = new Settings(Map.of());
+    harness.machine.setMemoryBudget(new MemoryBudget(32 << 20, 128 << 20));
+    harness.startStore();
+    for (int count = 0; count < 10_000 && getLog().isAcceptingTransactions(); count++) {
+      appendRecord(1, "a");
+      appendMarker(1, false);
+      commitEntries();
+    }
+    assertThat(harness.openLog(1).isAcceptingTransactions()).isFalse();
+
+    getLog().advanceStartOffset(100);
+    assertThat(harness.openLog(1).isAcceptingTransactions()).isTrue();
   }
 
   @Test
