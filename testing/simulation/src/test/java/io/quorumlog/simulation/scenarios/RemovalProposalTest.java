@@ -100,11 +100,12 @@ delayEchoes();
   }
 
   /** Keeps a fencing from releasing the replica itself. See {@link SingleEntryFailoverTest}. */
-private void delayEchoes() { scenario.network.delayService(scenario.getMachine(2), scenario.waitForActiveController().getMachine(), Service.HEARTBEAT, Duration.ofMillis(45)); }
+private void delayEchoes() { scenario.network.delayService(scenario.getMachine(2), scenario.waitForActiveController().getMachine(), Service.HEARTBEAT, Duration.ofSeconds(1)); }
 
 /** The confirmation must not wait for the replication monitor, which runs every 50 ms. */
   private void assertElrIsReleasedPromptly() {
-    long startNanos = scenario.simulator.getNanos();
+    assertThat(scenario.getState().elrMask()).isNotZero();
+long startNanos = scenario.simulator.getNanos();
     scenario.cluster.waitUntil("the ELR is empty", () -> scenario.getState().elrMask() == 0);
     assertThat(Duration.ofNanos(scenario.simulator.getNanos() - startNanos))
         .isLessThan(Duration.ofMillis(15));

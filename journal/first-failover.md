@@ -1,0 +1,39 @@
+# The first failover, and the return
+
+**Problem.** Repeated kills on one machine reported a stall of 250 ms, but the first took 950 to 1,400. In a large cluster every failover is a first one, so `bench --first-faults` now gives each fault
+new nodes and clients. Times are in milliseconds.
+
+## Noticing a crash
+
+Linux frees a killed process's memory before it closes its sockets, which took 30 to 50 under load.
+
+| Option | Result |
+|---|---|
+| A supervisor process that closes the sockets | Not built. It would need a duplicate of each socket beforehand, because an exiting process gives none away, and every close would then need a message to it |
+| A supervisor that tells the controllers | Not built. It could wake early, by a robust futex, but the clients' sockets would still close late |
+| A child that shares the address space (`AddressSpaceHolder`) | Taken. The node's exit is then not the last user of the memory. It needs no memory of its own, and does not help against the OOM killer, which ends both |
+
+## One metadata entry
+
+A fenced replica entered the ELR, and commits waited for it until the leader's confirmation showed that the leader had outlived it. That keeps replicas that fail together eligible. An
+[earlier attempt](broker-failover.md#rejected) used the last heartbeat instead, which can be older than the failure.
+
+`SurvivalCheck` sends a nonce when a broker's connection closes, or when its silence is decided. The peers' heartbeat threads echo it while the port is probed. `spec/release.pml` passes, and fails for each of four
+weaker rules. The release itself was always safe at any moment (`spec/partition.pml`).
+
+**The cost in availability.** Suppose that the other two replicas fail after their echoes, but before a confirmation would have left: a window of a few to about 100 ms, once per failure. The first replica is then a former member,
+so it cannot lead alone if only it returns. Before, failures that close together counted as simultaneous. A peer that is silent but not yet suspected delays the fencing by 25.
+
+## The gap in a graceful move
+
+A Java producer learns the new leader while a batch is still with the old one, and its next batch overtakes that. The refusal cost a backoff of 100, which only a higher leader epoch ends.
+
+| Option | Result |
+|---|---|
+| Hold the batch until its predecessor arrives | Rejected [earlier](broker-failover.md#rejected): the callbacks would run out of order |
+| Withhold the old leader's hint until its last refusal | Not built: the first refusal also causes a Metadata request to any broker |
+| Hint at the next epoch, without reserving it | The next real election would not look new to that producer, so a crash would pay the backoff instead |
+| Reserve it with `SkipEpochs` | That counter must stay behind the clock, which allows one step in 2 s after a controller's takeover |
+| Every election at level 6 skips one epoch | Taken |
+
+Producers with over 1,000 partitions get no hints, and librdkafka backs off in any case.
