@@ -35,11 +35,16 @@ follows only where the host has not helped. A flag in the fencing record would h
 The first version also closed connections with a batch in progress. `ProducerRetryTest` showed that librdkafka could then store it twice.
 
 **The rebootstrap has a risk.** The producer then knows only its `bootstrap.servers`. If it draws the dead one, all its partitions wait for the connection timeout. If that is the only one, it waits until the
-broker returns. No broker can see the list, so `silent.broker.rebootstrap.enable` turns this step off.
+broker returns. No broker can see the list.
+
+It was first on by default, with the advice to list two brokers. That was wrong. A model-run test cut a rack off the network: with both bootstrap servers in it, 7 of 8 producers wrote nothing for the 85 s observed, and with one, 4 of 8
+stalled for 30 s on all partitions. Without the rebootstrap only the dead leader's partitions wait. So `silent.broker.rebootstrap.enable` is off. Sparing brokers that have served a bootstrap connection would not do, because a restart forgets that.
+
+Java producers then get no forced refresh either. By the client's source, a batch behind one at the silent broker would end every drain for its new leader.
 
 ## Result
 
-Three brokers on 12 shared cores, one topic with six partitions, default settings, one run per column. The dead machine is emulated: the watchdog is killed, the broker gets SIGSTOP, and `bootstrap.servers` lists
+Three brokers on 12 shared cores, one topic with six partitions, default settings, one run per column. The dead machine is emulated: the watchdog is killed, the broker gets SIGSTOP, the rebootstrap is enabled, and `bootstrap.servers` lists
 the other two. Cells count the clients that recovered within the 7 s observed, with the longest stall in seconds. An earlier run without either mechanism freed 0 of 42 producers.
 
 | Clients | Frozen | Dead machine |

@@ -14,11 +14,17 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 
 /** Frees this broker's clients from fenced brokers whose connections nobody has closed. */
 final class SilentBrokerHandler {
+  /**
+   * Shortens the stall of Java producers from 30 s to about 1 s when a machine dies. It is off
+   * because a producer that draws a dead bootstrap server then stalls on all partitions. Enable it
+   * if bootstrap.servers leads only to live brokers, as through a load balancer. See
+   * journal/silent-brokers.md.
+   */
   static final Setting<Boolean> REBOOTSTRAPS_PRODUCERS =
       Setting.ofBoolean(
           "silent.broker.rebootstrap.enable",
-          true,
-          "Whether Java producers of a silent broker are told to reconnect through their bootstrap.servers. Disable it if those name only one broker.");
+          false,
+          "Whether Java producers of a silent broker are told to reconnect through their bootstrap.servers. Enable it only if those lead to live brokers alone, as through a load balancer.");
 
   /** By then, a Java producer's own request timeout has closed the connection. */
   private static final long RELEASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);

@@ -445,7 +445,7 @@ final class ClientConnection implements ConnectionHandler {
 
   private void runHandler(RequestDecoder.DecodedRequest decoded, ClientRequest request) {
     server.getLoop().setTaskName(decoded.header().apiKey().name());
-    if (!release.recordRequest(decoded.header().apiKey(), decoded.body())) {
+    if (!release.recordRequest(decoded.header(), decoded.body())) {
       request.isUnrepeatable = true;
       if (unrepeatableCount++ == 0 && !transport.forbidReset()) {
         abortConnection(

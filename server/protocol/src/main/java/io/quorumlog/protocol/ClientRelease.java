@@ -52,8 +52,14 @@ final class ClientRelease {
   private static final int FIRST_REBOOTSTRAP_VERSION = 13;
   private static final int FIRST_FETCH_SESSION_VERSION = 7;
 
+  /**
+   * The Java client gained this Produce version together with {@link #FIRST_REBOOTSTRAP_VERSION}.
+   */
+  private static final int REBOOTSTRAP_PRODUCE_VERSION = 12;
+
   private final boolean acceptsDuplicates;
   private boolean hasProduced;
+  private int produceVersion;
   private boolean hasFetched;
   private boolean hasUnrepeatableBatches;
   private boolean needsRefresh;
@@ -66,9 +72,11 @@ final class ClientRelease {
   }
 
   /** Notes a request, and returns whether losing its response does no harm. */
-  boolean recordRequest(ApiKeys apiKey, @Nullable ApiMessage body) {
+  boolean recordRequest(RequestHeader header, @Nullable ApiMessage body) {
+    ApiKeys apiKey = header.apiKey();
     if (body instanceof ProduceRequestData produce) {
       hasProduced = true;
+      produceVersion = header.version();
       hasUnrepeatableBatches |= !acceptsDuplicates && !isIdempotent(produce);
       return !hasUnrepeatableBatches;
     }
@@ -85,6 +93,9 @@ final class ClientRelease {
     needsRefresh =
         client.toleratesForcedRefresh() && (hasProduced || hasFetched) && !hasUnrepeatableBatches;
     if (needsRefresh && hasProduced && client.waitsForUnlistedBroker()) {
+      // After a refresh alone, a batch behind one at the silent broker would block all partitions
+      // of its new leader.
+      needsRefresh = condition != null && produceVersion >= REBOOTSTRAP_PRODUCE_VERSION;
       rebootstrapCondition = condition;
     }
     return needsRefresh;

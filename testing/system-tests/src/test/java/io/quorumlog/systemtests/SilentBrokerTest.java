@@ -31,7 +31,7 @@ class SilentBrokerTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    cluster = TemporaryCluster.start(1, 3, Map.of());
+    cluster = TemporaryCluster.start(1, 3, Map.of("silent.broker.rebootstrap.enable", "true"));
     try (Admin admin = Clients.createAdmin(cluster)) {
       admin
           .createTopics(

@@ -2,27 +2,54 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.check.Observation.ProducerSequence;
-import io.quorumlog.simulation.client.Acks;
-import io.quorumlog.simulation.client.ProducerBatch;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What broker 4 tells a Java producer while broker 1, which leads "orders", fails. */
 class ClientReleaseTest {
-  private final Scenario scenario = new Scenario();
-  private final TopicPartition other = scenario.cluster.createPartition("other", List.of(4, 5, 3));
+  private Scenario scenario =
+      createScenario(Scenario.createBuilder().setting("silent.broker.rebootstrap.enable", "true"));
+  private int produceVersion = 12;
 
-  @BeforeEach
-  void announceJavaClient() {
+  private static Scenario createScenario(ClusterBuilder builder) {
+    var scenario = new Scenario(builder);
+    scenario.cluster.createPartition("other", List.of(4, 5, 3));
+    scenario.cluster.stopCheckingHistory();
     scenario.client.announceSoftware("apache-kafka-java", "4.4.0");
+    return scenario;
+  }
+
+  @Test
+  void leavesJavaProducerAloneByDefault() {
+    scenario = createScenario(Scenario.createBuilder());
+    assertProducerIsLeftAlone();
+  }
+
+  @Test
+  void leavesJavaProducerAloneThatCannotRebootstrap() {
+    produceVersion = 11;
+    assertProducerIsLeftAlone();
+  }
+
+  private void assertProducerIsLeftAlone() {
+    long producerId = startIdempotentProducer();
+
+    silenceBroker();
+
+    assertThat(produceValue("b", new ProducerSequence(producerId, 1))).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -82,8 +109,29 @@ class ClientReleaseTest {
   }
 
   private Errors produceValue(String value, @Nullable ProducerSequence sequence) {
-    var batch = new ProducerBatch(other, List.of(value), 0, Acks.ALL, sequence);
-    return scenario.startProduce(4, batch, false).waitForResult().error();
+    var record = new SimpleRecord(value.getBytes(StandardCharsets.UTF_8));
+    var records =
+        sequence == null
+            ? MemoryRecords.withRecords(Compression.NONE, record)
+            : MemoryRecords.withIdempotentRecords(
+                Compression.NONE, sequence.producerId(), (short) 0, sequence.sequence(), record);
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(1000);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName("other")
+                .setPartitionData(
+                    List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
+    var response =
+        scenario
+            .<ProduceResponseData>callClient(
+                callback ->
+                    scenario.client.sendRequest(
+                        4, request, produceVersion, ProduceResponseData.class, callback))
+            .getResult();
+    return Errors.forCode(
+        response.responses().iterator().next().partitionResponses().getFirst().errorCode());
   }
 
   private Errors requestMetadata(String topic) {

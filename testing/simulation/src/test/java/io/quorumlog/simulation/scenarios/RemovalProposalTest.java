@@ -19,7 +19,7 @@ class RemovalProposalTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void releasesCrashedReplicaInTheEntryAfterTheFencingIfAnEchoIsLate(int brokerId) {
-delayEchoes();
+    delayEchoes();
     scenario.network.setDelay(Duration.ofMillis(1), Duration.ofMillis(1));
     scenario.produceValues("before");
     int partitionEpoch = scenario.getState().partitionEpoch();
@@ -37,7 +37,7 @@ delayEchoes();
 
   @Test
   void releasesSilentLeaderInTheEntryAfterTheFencingIfAnEchoIsLate() {
-delayEchoes();
+    delayEchoes();
     scenario.produceValues("before");
     scenario.getMachine(1).losePower();
     scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
@@ -75,7 +75,7 @@ delayEchoes();
 
   @Test
   void commitsWithEligibleReplicaWhenNoProposalReachesTheControllers() {
-delayEchoes();
+    delayEchoes();
     scenario.produceValues("before");
     ClusterNode controller = scenario.waitForActiveController();
     scenario.network.delayService(
@@ -100,12 +100,18 @@ delayEchoes();
   }
 
   /** Keeps a fencing from releasing the replica itself. See {@link SingleEntryFailoverTest}. */
-private void delayEchoes() { scenario.network.delayService(scenario.getMachine(2), scenario.waitForActiveController().getMachine(), Service.HEARTBEAT, Duration.ofSeconds(1)); }
+  private void delayEchoes() {
+    scenario.network.delayService(
+        scenario.getMachine(2),
+        scenario.waitForActiveController().getMachine(),
+        Service.HEARTBEAT,
+        Duration.ofSeconds(1));
+  }
 
-/** The confirmation must not wait for the replication monitor, which runs every 50 ms. */
+  /** The confirmation must not wait for the replication monitor, which runs every 50 ms. */
   private void assertElrIsReleasedPromptly() {
     assertThat(scenario.getState().elrMask()).isNotZero();
-long startNanos = scenario.simulator.getNanos();
+    long startNanos = scenario.simulator.getNanos();
     scenario.cluster.waitUntil("the ELR is empty", () -> scenario.getState().elrMask() == 0);
     assertThat(Duration.ofNanos(scenario.simulator.getNanos() - startNanos))
         .isLessThan(Duration.ofMillis(15));
