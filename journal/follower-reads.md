@@ -23,6 +23,9 @@ KafkaJS also keeps the leader that it was sent back to. A former leader therefor
 
 `UNKNOWN_LEADER_EPOCH` is replaced too: Java's `FetchCollector` retries it on the same broker without clearing the selection.
 
+**Wrong at first: redirecting as soon as the link closes.** After a crash that names the dead leader. In one run KafkaJS then read nothing for 19 s. A follower now keeps its consumers
+until the next epoch or the stall timeout, and waits for current metadata before it redirects.
+
 ## Consumers that cannot reach the follower
 
 A stateless leader redirects such a consumer for ever, and it reads nothing. The leader therefore remembers the offset of each redirect by connection.

@@ -277,6 +277,8 @@ final class FetchPass {
       if (error == Errors.NOT_LEADER_OR_FOLLOWER
           && state != null
           && routing.hasRemoteLeader(state)) {
+        // This replica may have stopped serving because of an election that the image lacks.
+        var _ = fetch.getLookups().checkMetadataCurrent();
         urgent = true;
         results.add(PartitionResult.ofRedirectToLeader(partition, state.leaderId()));
         return;

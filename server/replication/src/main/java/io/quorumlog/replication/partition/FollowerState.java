@@ -203,7 +203,7 @@ final class FollowerState implements ReceiveSession {
 
   @Override
   public void handleLinkClose() {
-    replica.stopFollowing(false);
+    replica.handleLeaderLinkClose();
   }
 
   @Override

@@ -303,7 +303,22 @@ public final class PartitionReplica implements Replica {
     follower = null;
     if (previous != null) {
       previous.closeSession(faulty);
-      reviewFollowerReads();
+    }
+    reviewFollowerReads();
+  }
+
+  /**
+   * Ends the follower's session. Its consumers stay until the next epoch or the stall timeout, so
+   * that they are not redirected to a crashed leader. Only a new session can change the log.
+   */
+  void handleLeaderLinkClose() {
+    FollowerState previous = follower;
+    follower = null;
+    if (previous != null) {
+      previous.closeSession(false);
+    }
+    if (hasFollowerReaders) {
+      environment.loop().schedule(environment.config().stallTimeoutNanos(), this::reviewFollowerReads);
     }
   }
 

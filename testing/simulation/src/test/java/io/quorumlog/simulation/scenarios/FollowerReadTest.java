@@ -134,6 +134,21 @@ class FollowerReadTest {
   }
 
   @Test
+  void crashOfLeaderSendsNoConsumerToIt() {
+    var fetch = startFetch(2, 0);
+    var fetchWithoutEpoch =
+        scenario.<Outcome<FetchResult>>startOperation(
+            callback ->
+                scenario.client.fetchInRack(2, scenario.partition, RACK, -1, 0, 1000, callback));
+    scenario.runForMillis(100);
+
+    scenario.getMachine(1).crash();
+
+    assertError(fetch, Errors.FENCED_LEADER_EPOCH);
+    assertThat(fetchWithoutEpoch.waitForResult().getResult().readReplicaId()).isNotEqualTo(1);
+  }
+
+  @Test
   void isolatedFollowerRedirectsWaitingConsumer() {
     var fetch = startFetch(2, 0);
     scenario.runForMillis(100);
