@@ -19,7 +19,7 @@ is unreachable would be simpler, but each controller outage would then move all 
 | `NOT_LEADER_OR_FOLLOWER` | Used if the image names no other leader. KafkaJS keeps its selection after an error, for five minutes |
 | No error, and the leader as the preferred replica | Chosen. A client that was redirected here follows this redirect by the same code |
 
-KafkaJS also keeps the leader that it was sent back to. A former leader therefore redirects a consumer that has a rack and names no leader epoch.
+KafkaJS also keeps the leader that it was sent back to. A former leader therefore redirects every consumer that has a rack. Limiting that to consumers without a leader epoch was [wrong](bugs/rack-consumer-stays-on-former-leader.md).
 
 `UNKNOWN_LEADER_EPOCH` is replaced too: Java's `FetchCollector` retries it on the same broker without clearing the selection.
 

@@ -258,7 +258,7 @@ final class FetchPass {
 
   /**
    * Sends the client to another broker. One that may have been redirected here is redirected again
-   * if possible, because KafkaJS keeps its selection after an error.
+   * if possible, because KafkaJS and librdkafka may stay after an error.
    */
   private void addMissingLeaderResult(SessionPartition partition) {
     TopicImage topic = partition.key.findTopic(leaders.getImage());
@@ -272,7 +272,7 @@ final class FetchPass {
     if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && topic == null && session.usesTopicIds) {
       error = Errors.UNKNOWN_TOPIC_ID;
     }
-    if (routing.mayHaveBeenRedirected(session.clientRack, partition)) {
+    if (routing.mayHaveBeenRedirected(session.clientRack)) {
       PartitionState state = LeaderLookup.findPartition(topic, partitionIndex);
       if (error == Errors.NOT_LEADER_OR_FOLLOWER
           && state != null

@@ -57,11 +57,10 @@ final class RackRouting {
 
   /**
    * Returns whether a redirect may have sent the consumer here: to a follower, or back to what was
-   * then the leader. One that names the leader epoch drops the latter with the next epoch.
+   * then the leader.
    */
-  boolean mayHaveBeenRedirected(String clientRack, SessionPartition partition) {
-    return isLocalRack(clientRack)
-        || (!clientRack.isEmpty() && !rack.isEmpty() && partition.currentLeaderEpoch < 0);
+  boolean mayHaveBeenRedirected(String clientRack) {
+    return !clientRack.isEmpty() && !rack.isEmpty();
   }
 
   /** Returns whether {@code state} names another broker as the leader. */

@@ -318,7 +318,9 @@ public final class PartitionReplica implements Replica {
       previous.closeSession(false);
     }
     if (hasFollowerReaders) {
-      environment.loop().schedule(environment.config().stallTimeoutNanos(), this::reviewFollowerReads);
+      environment
+          .loop()
+          .schedule(environment.config().stallTimeoutNanos(), this::reviewFollowerReads);
     }
   }
 

@@ -46,19 +46,18 @@ class FollowerReadTest {
     scenario.produceValues("a");
 
     assertError(startFetch(2, "", -1, 0), Errors.NOT_LEADER_OR_FOLLOWER);
-    assertError(
-        startFetch(2, "rack-2", scenario.getState().leaderEpoch(), 0),
-        Errors.NOT_LEADER_OR_FOLLOWER);
+    assertRedirect(startFetch(2, "rack-2", -1, 0), 1);
   }
 
   @Test
-  void formerLeaderRedirectsConsumerWithoutEpoch() {
+  void formerLeaderRedirectsRackConsumer() {
     scenario.crashAndFence(1);
     int leaderId = scenario.waitForLeaderOtherThan(1);
     scenario.startBrokers(1);
     scenario.waitUntilConverged();
 
     assertRedirect(startFetch(1, RACK, -1, 0), leaderId);
+    assertRedirect(startFetch(1, 0), leaderId);
   }
 
   @Test
