@@ -6,6 +6,8 @@ import static io.quorumlog.broker.TestRequests.createPosition;
 import static io.quorumlog.broker.TestRequests.produceValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -48,6 +50,24 @@ class FetchDiskReadTest extends FetchFixture {
 
     assertThat(broker.getReplica(PARTITION_COUNT - 1).runningDiskReadCount).isOne();
     assertThat(listValues(call.waitForResponse())).hasSize(PARTITION_COUNT);
+  }
+
+  @Test
+  void runsFewLargeReadsOfOneRequestAtOnce() {
+    var largeBroker = new BrokerFixture(1, 10, Map.of());
+    int[] indexes = IntStream.range(0, 10).toArray();
+    produceValue(largeBroker, "a".repeat(600_000), indexes);
+    List<StubReplica> replicas = IntStream.of(indexes).mapToObj(largeBroker::getReplica).toList();
+    replicas.forEach(replica -> replica.memoryStartOffset = 1);
+    largeBroker.simulator.addInvariantCheck(
+        () ->
+            assertThat(replicas.stream().mapToInt(replica -> replica.runningDiskReadCount).sum())
+                .isLessThanOrEqualTo(4));
+
+    var request = createFetch(TOPIC, createPositions(10)).setMaxBytes(50 << 20);
+    var call = largeBroker.client.sendRequest(request, 16, FetchResponseData.class);
+
+    assertThat(listValues(call.waitForResponse())).hasSize(10);
   }
 
   @Test

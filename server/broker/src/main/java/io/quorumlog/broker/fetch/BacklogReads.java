@@ -24,6 +24,9 @@ final class BacklogReads {
 
   private static final int MAX_RUNNING_READ_COUNT = 64;
 
+  /** Bounds what each request puts into the disk's queue ahead of another consumer's read. */
+  private static final int MAX_RUNNING_BYTES = 4 << 20;
+
   /** Bounds the time for which one read occupies a thread. */
   private static final int MAX_READ_BYTES = 1 << 20;
 
@@ -86,6 +89,7 @@ final class BacklogReads {
   private final int reservationBytes;
   private final Runnable onComplete;
   private int runningReadCount;
+  private long runningBytes;
 
   /** The size of the finished reads plus the limits of the running ones. */
   private long claimedBytes;
@@ -158,6 +162,7 @@ final class BacklogReads {
     }
     while (!waitingTargets.isEmpty()
         && runningReadCount < MAX_RUNNING_READ_COUNT
+        && runningBytes < MAX_RUNNING_BYTES
         && !(hasRecords && loop.getNanos() > deadlineNanos)) {
       Target target = waitingTargets.element();
       if (!target.isReadable()) {
@@ -204,6 +209,7 @@ final class BacklogReads {
   private void startRead(Target target, int maxBytes) {
     ReadableLog log = target.replica.getLog();
     runningReadCount++;
+    runningBytes += maxBytes;
     claimedBytes += maxBytes;
     log.readShared(
         target.nextOffset,
@@ -211,6 +217,7 @@ final class BacklogReads {
         maxBytes,
         slice -> {
           runningReadCount--;
+          runningBytes -= maxBytes;
           claimedBytes -= maxBytes;
           if (slice == null) {
             target.hasFailed = true;
