@@ -36,3 +36,16 @@ Repeating the marker only where none is known is not enough, because an even old
 - Recompression replaced a batch's attributes, and would have turned a transactional batch into a plain one.
 - A partial compaction raised the tombstone horizon beyond the part that it had replaced. That was harmless for tombstones, but would have dropped an aborted range whose records remained.
 - A follower whose metadata lagged could store a snapshot at feature level 5, without its transactions. A snapshot now states its level, and a transactional batch raises it.
+
+## What the seeds catch
+
+The seeds' transactional topic was at first never compacted, because all its records were in the newest segment. With `segment.ms=1` and moves, 200 seeds broke no rule of transactions.
+
+| Disabled rule | Seeds | Unit test |
+|---|---|---|
+| Compaction removes aborted records | Caught at seed 3 | |
+| A snapshot has the aborted transactions; the open ones | Both caught at seed 8 | |
+| A truncation undoes markers | Not caught in 15 minutes of an overloaded machine | `TransactionLogTest` fails |
+| A delayed marker ends nothing | The same | `TransactionAdmissionTest` fails |
+
+The last two have no mutant file. No fault delays only the messages between coordinators and partitions, which the last one probably needs.
