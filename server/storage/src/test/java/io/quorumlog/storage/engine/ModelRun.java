@@ -43,6 +43,7 @@ final class ModelRun {
   private final StoreHarness harness;
   private final RandomGenerator random;
   private final boolean injectsDamage;
+  private boolean failsCleaner;
   private final List<ModelLog> models =
       new ArrayList<>(Collections.nCopies(PARTITION_COUNT, ModelLog.createEmpty(0)));
   private final List<Version> history = new ArrayList<>();
@@ -305,9 +306,25 @@ final class ModelRun {
     harness.syncStore();
   }
 
+  /** Directs all faults at the I/O that follows a checkpoint, most of which is the cleaner's. */
+  ModelRun withCleanerFaults() {
+    failsCleaner = true;
+    return this;
+  }
+
+  private void waitForNextCheckpoint() {
+    long checkpointCount = harness.simulator.getEventCount("storage.checkpoint_written");
+    harness.simulator.runUntil(
+        StoreHarness.CHECKPOINT_INTERVAL,
+        () -> harness.simulator.getEventCount("storage.checkpoint_written") > checkpointCount);
+  }
+
   private void crashAndRecover() {
     harness.store.requestSync();
-    switch (random.nextInt(5)) {
+    if (failsCleaner) {
+      waitForNextCheckpoint();
+    }
+    switch (failsCleaner ? 1 : random.nextInt(5)) {
       case 0 -> harness.closeStore();
       case 1 ->
           harness.disk.failNext(

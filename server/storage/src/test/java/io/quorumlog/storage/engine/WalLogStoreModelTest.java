@@ -21,7 +21,12 @@ class WalLogStoreModelTest {
    */
   @Test
   void recoversPrefixOfMutationsAfterAnyCrash() {
-    assertThat(runSeeds(seed -> new ModelRun(seed, false)))
+    Map<String, Long> eventCounts = runSeeds(seed -> new ModelRun(seed, false));
+    // A fault at a random time hits the cleaner only about once in 100 seeds.
+    runSeeds(SEED_COUNT / 4, seed -> new ModelRun(seed, false).withCleanerFaults())
+        .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
+
+    assertThat(eventCounts)
         .containsOnlyKeys(
             "storage.checkpoint_failed",
             "storage.cleaner_failed",
@@ -50,8 +55,12 @@ class WalLogStoreModelTest {
   }
 
   private static Map<String, Long> runSeeds(IntFunction<ModelRun> runFactory) {
+    return runSeeds(SEED_COUNT, runFactory);
+  }
+
+  private static Map<String, Long> runSeeds(int seedCount, IntFunction<ModelRun> runFactory) {
     Map<String, Long> eventCounts = new TreeMap<>();
-    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + seedCount; seed++) {
       try {
         runFactory
             .apply(seed)
