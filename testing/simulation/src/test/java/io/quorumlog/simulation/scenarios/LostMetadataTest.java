@@ -32,6 +32,7 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * All controllers return to a backup, while the brokers keep their records. Without the brokers'
@@ -365,6 +366,33 @@ class LostMetadataTest {
     scenario.assertReplicasHold("first", "later");
     assertThat(new RecoveryScenario(scenario).readDivergedValues(2)).containsExactly("earlier");
     assertThat(warnings).anyMatch(warning -> warning.contains("orders-0"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the recovery takes a log without records for a prefix of any longer log",
+      withExceptions = AssertionError.class)
+  void keepsStartOffsetOfEmptiedLogBesideLongerUncommittedTail() throws IOException {
+    var recovery = new RecoveryScenario(scenario);
+    scenario.produceValues("first");
+    scenario.cluster.stopCheckingHistory();
+    controllers.forEach(node -> backups.add(node.getMachine().getDisk().takeSnapshot()));
+    scenario.cutLink(1, 2);
+    scenario.cutLink(1, 3);
+    Scenario.createValues("uncommitted", 3).forEach(value -> scenario.startProduce(1, value));
+    scenario.runForMillis(100);
+    scenario.crashAndFence(1);
+    scenario.network.heal();
+    scenario.waitForIsr(2, 3);
+    scenario.produceValues("second");
+    recovery.deleteRecordsBefore(2);
+    scenario.runForMillis(1000);
+
+    restoreControllers(/* areClocksSetBack= */ false);
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    assertThat(recovery.readStartOffset().getResult()).as("start offset").isEqualTo(2);
   }
 
   @Test
