@@ -6,10 +6,14 @@ import io.quorumlog.bench.stress.LargestRequests.Shape;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopicCollection;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -29,6 +33,9 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /** The requests of the group coordinator. Those that delete come after those that read. */
@@ -165,6 +172,45 @@ final class GroupRequestShapes {
               false,
               entries ->
                   new DeleteGroupsRequestData().setGroupsNames(entries.streamGroupIds().toList())),
+          new Shape(
+              ApiKeys.ADD_PARTITIONS_TO_TXN,
+              3,
+              true,
+              entries ->
+                  new AddPartitionsToTxnRequestData()
+                      .setV3AndBelowTransactionalId(RequestEntries.GROUP_ID)
+                      .setV3AndBelowTopics(
+                          createTable(
+                              AddPartitionsToTxnTopicCollection::new,
+                              entries.mapPartitions(
+                                  Integer::valueOf,
+                                  (name, indexes) ->
+                                      new AddPartitionsToTxnTopic()
+                                          .setName(name)
+                                          .setPartitions(indexes))))),
+          new Shape(
+              ApiKeys.TXN_OFFSET_COMMIT,
+              5,
+              true,
+              entries ->
+                  new TxnOffsetCommitRequestData()
+                      .setTransactionalId(RequestEntries.GROUP_ID)
+                      .setGroupId(RequestEntries.GROUP_ID)
+                      .setTopics(
+                          entries.mapPartitions(
+                              index ->
+                                  new TxnOffsetCommitRequestPartition().setPartitionIndex(index),
+                              (name, partitions) ->
+                                  new TxnOffsetCommitRequestTopic()
+                                      .setName(name)
+                                      .setPartitions(partitions)))),
+          new Shape(
+              ApiKeys.DESCRIBE_TRANSACTIONS,
+              0,
+              false,
+              entries ->
+                  new DescribeTransactionsRequestData()
+                      .setTransactionalIds(entries.streamGroupIds().toList())),
           new Shape(
               ApiKeys.LIST_TRANSACTIONS,
               0,

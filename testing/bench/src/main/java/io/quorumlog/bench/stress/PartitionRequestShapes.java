@@ -6,12 +6,18 @@ import io.quorumlog.bench.cluster.ProduceRequests;
 import io.quorumlog.bench.stress.LargestRequests.Shape;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData.AlterReplicaLogDir;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData.AlterReplicaLogDirCollection;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData.AlterReplicaLogDirTopic;
+import org.apache.kafka.common.message.AlterReplicaLogDirsRequestData.AlterReplicaLogDirTopicCollection;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData.DescribableLogDirTopic;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData.DescribableLogDirTopicCollection;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -27,6 +33,9 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetFor
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceDataCollection;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarker;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData.WritableTxnMarkerTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -119,6 +128,58 @@ final class PartitionRequestShapes {
                                   new DeleteRecordsTopic()
                                       .setName(name)
                                       .setPartitions(partitions)))),
+          new Shape(
+              ApiKeys.DESCRIBE_PRODUCERS,
+              0,
+              false,
+              entries ->
+                  new DescribeProducersRequestData()
+                      .setTopics(
+                          createTable(
+                              DescribeProducersRequestData.TopicRequestCollection::new,
+                              entries.mapPartitions(
+                                  Integer::valueOf,
+                                  (name, indexes) ->
+                                      new DescribeProducersRequestData.TopicRequest()
+                                          .setName(name)
+                                          .setPartitionIndexes(indexes))))),
+          new Shape(
+              ApiKeys.WRITE_TXN_MARKERS,
+              1,
+              false,
+              entries ->
+                  new WriteTxnMarkersRequestData()
+                      .setMarkers(
+                          List.of(
+                              new WritableTxnMarker()
+                                  .setTopics(
+                                      entries.mapPartitions(
+                                          Integer::valueOf,
+                                          (name, indexes) ->
+                                              new WritableTxnMarkerTopic()
+                                                  .setName(name)
+                                                  .setPartitionIndexes(indexes)))))),
+          new Shape(
+              ApiKeys.ALTER_REPLICA_LOG_DIRS,
+              2,
+              false,
+              entries ->
+                  new AlterReplicaLogDirsRequestData()
+                      .setDirs(
+                          createTable(
+                              AlterReplicaLogDirCollection::new,
+                              List.of(
+                                  new AlterReplicaLogDir()
+                                      .setPath("/absent")
+                                      .setTopics(
+                                          createTable(
+                                              AlterReplicaLogDirTopicCollection::new,
+                                              entries.mapPartitions(
+                                                  Integer::valueOf,
+                                                  (name, indexes) ->
+                                                      new AlterReplicaLogDirTopic()
+                                                          .setName(name)
+                                                          .setPartitions(indexes)))))))),
           new Shape(
               ApiKeys.METADATA,
               9,
