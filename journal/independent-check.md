@@ -1,7 +1,56 @@
 # Independent check
 
 A model-written check of the documented promises, by a model that wrote none of the code under test. Its harness is `testing/independent-check`
-([how to run it](../docs/development/testing.md#the-independent-check)). [The check of 0.1.0](#the-check-of-010) follows below.
+([how to run it](../docs/development/testing.md#the-independent-check)). The latest check comes first.
+
+## The check of 0.6.0 (2027-01-10, model-run)
+
+In eight runs with 1,966,090 acknowledged records and 852 faults, no record was lost, stored twice or read wrongly, and no offset query was stale. Staged cases found two
+wrong results and two outages. Transactions were not part of this check. Load averages were 44 to 145, so no time here is a measurement of speed.
+
+### What was added
+
+The harness ran with `--small-limits` and a temporary extension, which is not in the repository.
+
+| Subject | Clients or faults | Check |
+|---|---|---|
+| Follower reads | Java and librdkafka consumers with `client.rack`, and single Fetch requests to every broker | Every record is read, without a gap |
+| State snapshots | Producers that resend old batches to topics with compaction, `retention.ms` or `retention.bytes`, during moves to 1 to 3 replicas and rebuilds | One offset per batch, and no sequence error |
+| Segment classes | A topic whose retention changes every 11 s | No record is removed early |
+| Backlog reads, damage ranges | Three readers that replay 1 MB/s, while segments of running brokers in two racks are overwritten | Checksums, values and offsets |
+| Reused names | One topic that is created, written through every broker and deleted in a loop | It holds only its own records and committed offsets |
+| Watchdog | Pauses of 0.55 to 2.5 s, of one to six brokers | The existing checks |
+| `recover-metadata` | Controllers wiped or restored during moves; one broker absent, wiped or behind | The existing checks |
+| Upgrade | `fe1d4cc6`, level 5 under faults, back to `fe1d4cc6`, and the raise during faults | The existing checks |
+
+| Commit | Seed | Emphasis | Acknowledged records | Faults | Violations |
+|---|---|---|---|---|---|
+| `7c8a3a49` | 101 | Pauses, moves, recoveries | 236,065 | 80 | None |
+| `f2123889` | 102 | Upgrade | 196,882 | 73 | 3 |
+| `f2123889` | 103 | `recover-metadata` | 158,482 | 89 | None |
+| `28fdea40` | 104 | Disk faults | 355,043 | 97 | Probably 3 |
+| `d9f10467` | 105 | Overwritten segments | 227,466 | 248 | Probably 3 |
+| `f0e7f002` | 106 | Power losses on loop disks | 301,714 | 80 | 5 |
+| `91609cd1` | 107 | Upgrade, backlog | 325,658 | 136 | None |
+| `cfa5fb89` | 108 | Broker faults, backlog | 164,780 | 49 | None |
+
+The simulator passed 400 new seeds at `28fdea40`, 150 of the `recovery` profile at `f0e7f002`, and 150 at `cfa5fb89`. At `7c8a3a49` five seeds failed `ProducerAgreement`.
+They pass since `2ff0fbc0`, which relaxed that check and the promise for trimmed logs at level 5.
+
+### Findings
+
+1. **A name that was deleted at level 5 could be reused at level 6,** while its cut-off ISR ran. Both leaders acknowledged 20 of 20 writes. The raise is now refused while such a broker
+   is registered. It remains possible if the brokers were unregistered at level 5.
+2. **`recover-metadata` undid a DeleteRecords that had emptied a log.** A former leader with a longer, uncommitted tail was elected. `LostMetadataTest` has the case.
+3. **librdkafka consumers with `client.rack` stopped reading a partition whose follower became its leader.** They kept asking the former leader. A staged restart showed it
+   in the first round of two runs, and in none of 12 rounds at `91609cd1`, which redirects them.
+4. **`REBOOTSTRAP_REQUIRED` stopped Java producers on healthy partitions when a rack lost its network.** With both bootstrap servers in that rack, 7 of 8 wrote nothing for the 85 s observed.
+   With one in it, 4 of 8 stalled for 30 s. At `fe1d4cc6` those partitions stalled for 0.7 s. It is now off by default.
+5. **A librdkafka consumer with `group.protocol=consumer` hung for the rest of a run. Open.** It looks like
+   [the client's deadlock](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit) again, and again no stacks were taken.
+
+**Errors of the extension.** In seed 101 it read a recreated topic with a single Fetch, and took three short responses for missing records. It now reads to the end offset, and later runs passed.
+In seed 104 it expected groups to read a topic to which they did not subscribe. That history passes the corrected check.
 
 ## The check of the second release
 
