@@ -44,6 +44,7 @@ public final class TransactionLoad {
   private final int recordCount;
   private final Histogram commitMicros = new ConcurrentHistogram(3);
   private final Histogram deliveryMicros = new ConcurrentHistogram(3);
+  private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong sentCount = new AtomicLong();
   private final Set<Long> deliveredIds = ConcurrentHashMap.newKeySet();
   private final Violations violations = new Violations();
@@ -92,10 +93,12 @@ public final class TransactionLoad {
   /** Only the transactions that are scheduled from now on are measured. */
   public void startMeasurement() {
     measurementStartNanos = System.nanoTime();
+    commitCount.set(0);
   }
 
+  /** Returns the commits since {@link #startMeasurement}, also of transactions that were late. */
   public long getCommitCount() {
-    return commitMicros.getTotalCount();
+    return commitCount.get();
   }
 
   public Histogram getCommitMicros() {
@@ -154,6 +157,7 @@ public final class TransactionLoad {
         producer.sendOffsetsToTransaction(
             Map.of(inputPartition, new OffsetAndMetadata(offset++)), groupClient.groupMetadata());
         producer.commitTransaction();
+        commitCount.incrementAndGet();
         recordLatency(commitMicros, scheduledNanos);
       }
     }
@@ -170,6 +174,10 @@ public final class TransactionLoad {
       while (consumerEndNanos == Long.MAX_VALUE
           || (deliveredIds.size() < sentCount.get() && System.nanoTime() < consumerEndNanos)) {
         for (ConsumerRecord<byte[], ByteBuffer> record : consumer.poll(Duration.ofMillis(100))) {
+          // The check that a partition is writable has left records without a value.
+          if (record.value() == null) {
+            continue;
+          }
           long recordId = record.value().getLong();
           if (!deliveredIds.add(recordId)) {
             violations.addViolation("record %d was delivered twice".formatted(recordId));
