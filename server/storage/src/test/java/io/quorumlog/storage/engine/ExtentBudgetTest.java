@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ExtentBudgetTest {
-  private static final int LOG_COUNT = 8_000;
-  private static final int CHECKPOINT_COUNT = 20;
+  private static final int LOG_COUNT = 6_000;
+  private static final int CHECKPOINT_COUNT = 12;
 
   private final StoreHarness harness = new StoreHarness(1);
 
@@ -24,6 +24,8 @@ class ExtentBudgetTest {
     harness.setValue(StorageSettings.WAL_FILE_BYTES, 4 << 20);
     harness.setValue(StorageSettings.CHECKPOINT_BYTES, 32 << 20);
     harness.setValue(StorageSettings.MAX_EXTENTS, 64);
+    // Segments of this size are never merged, which would take most of the time.
+    harness.setValue(StorageSettings.SEGMENT_BYTES, 16 << 10);
     harness.startStore();
     for (int round = 0; round < CHECKPOINT_COUNT; round++) {
       for (int partitionIndex = 0; partitionIndex < LOG_COUNT; partitionIndex++) {

@@ -49,6 +49,7 @@ final class ModelRun {
   private final List<Version> history = new ArrayList<>();
   private int leaderEpoch;
   private boolean fillsDisk;
+  private boolean raisesLevel;
 
   ModelRun(long seed, boolean injectsDamage) {
     this.harness = new StoreHarness(seed);
@@ -62,11 +63,16 @@ final class ModelRun {
     harness.setValue(StorageSettings.CLEANER_BYTES_PER_SECOND, 1024 << random.nextInt(12));
     harness.setValue(StorageSettings.MAX_EXTENTS, random.nextInt(2, 6));
     harness.setValue(StorageSettings.SCRUB_INTERVAL, random.nextBoolean() ? 3_000 : 3_000_000);
-    // Each checkpoint may move each log to another class of segments.
-    RandomGenerator classRandom = harness.simulator.createRandom();
-    harness.retentionSource = _ -> new Retention(-1, classRandom.nextInt(4) == 0, false);
     harness.simulator.allowHalts(
         halt -> String.valueOf(halt.cause().getMessage()).contains("injected"));
+  }
+
+  /** Raises the feature level early on, after which each checkpoint may change each log's class. */
+  ModelRun withSegmentClasses() {
+    raisesLevel = true;
+    RandomGenerator classRandom = harness.simulator.createRandom();
+    harness.retentionSource = _ -> new Retention(-1, classRandom.nextInt(4) == 0, false);
+    return this;
   }
 
   /** Adds periods without free space, after which the same process continues. */
@@ -80,7 +86,7 @@ final class ModelRun {
     history.add(new Version(0, 0, List.copyOf(models)));
     recoverStore(0);
     for (int step = 0; step < stepCount; step++) {
-      if (step > stepCount / 8) {
+      if (raisesLevel && step > stepCount / 8) {
         harness.store.raiseFeatureLevel(FeatureLevels.LATEST);
       }
       if (fillsDisk && random.nextInt(20) == 0) {

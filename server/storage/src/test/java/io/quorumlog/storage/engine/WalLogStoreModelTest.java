@@ -54,6 +54,12 @@ class WalLogStoreModelTest {
             "storage.checkpoint_failed", "storage.cleaner_failed", "storage.wal_awaits_disk_space");
   }
 
+  @Test
+  void keepsTheSamePropertiesWithSegmentClassesAndUnreadableRanges() {
+    assertThat(runSeeds(seed -> new ModelRun(seed, seed % 2 == 0).withSegmentClasses()))
+        .containsKeys("storage.segments_rewritten", "storage.unreadable_range_found");
+  }
+
   private static Map<String, Long> runSeeds(IntFunction<ModelRun> runFactory) {
     return runSeeds(SEED_COUNT, runFactory);
   }
