@@ -34,6 +34,12 @@ doubled whenever one partition was sent at less than twice its growth, which is 
 and 117 to 72, 59 and 64 ms, and its rate from 85-98 to 77-80 MB/s. That build also had the two commits before it, which concern many producers and many readers.
 A rebuild of more than five minutes also gets leaderships back, which no run here covers.
 
+### A pace that follows live latency: written, not measured
+
+The window is fixed at 512 KiB per peer and moves at 50 MiB/s, whatever the hardware allows. A draft multiplies both by a factor from 1 to 32. Every 50 ms the factor grows by a tenth, or shrinks by 30%
+if the slowest live acknowledgement exceeded 1.5 times its average without a backlog. It also copies the partitions with the fewest in-sync replicas first. It passed the simulated tests of
+catch-up and moves, but was never timed, and a larger window also affects the return of a broker. So it is not in use. Rebuilt data would still pass through the WAL.
+
 ## Checkpoints and syncs
 
 | Change | Result |

@@ -30,8 +30,13 @@ public record LogInventory(
 
   /** Returns whether {@code other} is a prefix of this log, if deleted records are disregarded. */
   boolean containsLog(LogInventory other) {
-    if (other.epochEnds.isEmpty() || other.startOffset == other.endOffset) {
-      return endOffset >= other.endOffset;
+    if (other.startOffset == other.endOffset && startOffset >= other.startOffset) {
+      return true;
+    }
+    // An emptied log keeps its last epoch, which shows whose records it has deleted. A copy of one
+    // may know no epoch, and then a log of an earlier leader may have other records there.
+    if (other.epochEnds.isEmpty()) {
+      return endOffset >= other.endOffset && getLatestEpoch() >= other.getLatestEpoch();
     }
     int lastEpoch = other.epochEnds.getLast().leaderEpoch();
     return epochEnds.stream()

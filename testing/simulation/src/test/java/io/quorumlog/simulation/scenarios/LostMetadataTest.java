@@ -32,7 +32,6 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * All controllers return to a backup, while the brokers keep their records. Without the brokers'
@@ -369,9 +368,6 @@ class LostMetadataTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the recovery takes a log without records for a prefix of any longer log",
-      withExceptions = AssertionError.class)
   void keepsStartOffsetOfEmptiedLogBesideLongerUncommittedTail() throws IOException {
     var recovery = new RecoveryScenario(scenario);
     scenario.produceValues("first");
