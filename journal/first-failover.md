@@ -37,3 +37,22 @@ A Java producer learns the new leader while a batch is still with the old one, a
 | Every election at level 6 skips one epoch | Taken |
 
 Producers with over 1,000 partitions get no hints, and librdkafka backs off in any case.
+
+## What went wrong
+
+With the release in the fencing, a leader that stayed no longer sent a proposal at once. If it failed within the next 50 ms, an election waited for the former member, which `RecoveryProgressTest` found. The review
+is now as urgent as the confirmation was.
+
+## Where a first kill's time goes on one machine
+
+`bench -w standard` on 32 cores at fe1d4cc6, three first kills: the partitions were writable after 138 to 197, but the producers had the new leaders only after 761 to 896, and stalled for 1,131 to 1,367. So most of the stall is
+in the clients. Each producer holds 6,000 partitions, and scans them all in every iteration.
+
+A traced producer on a busy machine used 10 to 15 of CPU per iteration. It needed six iterations to read the Metadata response of 250 kB through its 32 kB socket buffer, and about twelve more for its retries, because it reads one response per connection
+and iteration. The first error also [deoptimizes that scan](broker-failover.md#the-first-failover).
+
+| Idea | Why it was not built |
+|---|---|
+| Send unchanged partitions with an older epoch and no replica lists, so that the client keeps its own | It saves three iterations, and gives a wrong answer to a client that lacks the partition |
+| Refuse one early batch of every producer, so that its compiler has seen a retry | Errors for healthy clients, to steer their JIT |
+| Rehearse failovers in a scratch cluster inside each node | Not done. A prototype had cut the time from the closed sockets until writable from 372 to 201 on starved cores, and ran for 15 s. It would share the node's heap, and saturate a machine that starts many nodes. A first failover therefore still runs cold code |
