@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Replicas extends LocalReplicas {
   /**
+   * A batch of this size, half of the Java producer's default {@code batch.size}, waits for no tick.
+   * The delay would not make the next one larger, and would limit its producer to five per tick.
+   */
+  int MIN_FULL_BATCH_BYTES = 8 << 10;
+
+  /**
    * Returns null if this broker holds no replica of {@code partitionId} or is not registered yet.
    * After a change that assigns thousands of partitions, it also does until the replica has been
    * opened.

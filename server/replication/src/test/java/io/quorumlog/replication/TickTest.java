@@ -28,6 +28,7 @@ class TickTest {
               .mapToObj(id -> new int[] {id, id % BROKER_COUNT + 1, (id + 1) % BROKER_COUNT + 1})
               .toList());
   private int syncCount;
+  private int paddingBytes;
 
   @Test
   void busyBrokersCommitWithinAboutOneInterval() {
@@ -59,6 +60,31 @@ class TickTest {
     assertThat(runLoad().getAverage()).isLessThan(INTERVAL_MILLIS / 5.0);
   }
 
+  @Test
+  void appendDoesNotWaitWhileCoresAreSpare() {
+    IntStream.rangeClosed(1, BROKER_COUNT)
+        .forEach(id -> cluster.getMachine(id).setCoreWait(Duration.ZERO));
+    runLoad(1, 2, 3, 4, 5);
+    assertThat(runLoad(1, 2, 3, 4, 5).getAverage()).isLessThan(INTERVAL_MILLIS / 5.0);
+  }
+
+  @Test
+  void fullBatchDoesNotWaitForTick() {
+    for (int step = 0; step < 8_000; step++) {
+      startTimedAppend(1, new LongSummaryStatistics());
+      cluster.simulator.runFor(Duration.ofNanos(125_000));
+    }
+    assertThat(cluster.getBroker(1).replicas().getTickIntervalNanos()).isEqualTo(INTERVAL_MILLIS * 1_000_000L);
+    paddingBytes = Replicas.MIN_FULL_BATCH_BYTES;
+    LongSummaryStatistics latencyMillis = new LongSummaryStatistics();
+    for (int count = 0; count < 4; count++) {
+      startTimedAppend(1, latencyMillis);
+      cluster.runMillis(INTERVAL_MILLIS / 3);
+    }
+    assertThat(latencyMillis.getCount()).isEqualTo(4);
+    assertThat(latencyMillis.getMax()).isLessThan(INTERVAL_MILLIS / 3);
+  }
+
   /** For one second, appends 8,000 batches on each of {@code busyIds} and 250 on the others. */
   private LongSummaryStatistics runLoad(Integer... busyIds) {
     LongSummaryStatistics latencyMillis = new LongSummaryStatistics();
@@ -86,6 +112,6 @@ class TickTest {
           latencyMillis.accept((broker.loop().getNanos() - startNanos) / 1_000_000);
         };
     Replica replica = broker.getReplica(partitions.get(brokerId - 1));
-    broker.loop().execute(() -> replica.appendBatch(TestBatches.createBatch(1), callback));
+    broker.loop().execute(() -> replica.appendBatch(TestBatches.createBatch(1, -1, -1, 1, paddingBytes), callback));
   }
 }

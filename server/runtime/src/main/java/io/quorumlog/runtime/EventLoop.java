@@ -53,6 +53,9 @@ public interface EventLoop extends Executor {
     return false;
   }
 
+  /** Returns this loop's load since its start. It costs a few system calls. */
+  LoopLoad sampleLoad();
+
   RandomGenerator getRandom();
 
   /** Returns the source of values that a client must not be able to predict. */

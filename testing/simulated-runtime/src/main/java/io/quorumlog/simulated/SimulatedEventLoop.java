@@ -1,5 +1,6 @@
 package io.quorumlog.simulated;
 
+import io.quorumlog.runtime.LoopLoad;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Connection;
@@ -150,6 +151,14 @@ public final class SimulatedEventLoop implements EventLoop, Network {
   @Override
   public long getCpuNanos() {
     return queue.getNanos() < blockedUntilNanos ? blockedUntilNanos : 0;
+  }
+
+  /** Reports the machine's nominal wait for a core, which delays nothing by itself. */
+  @Override
+  public LoopLoad sampleLoad() {
+    long timeSliceCount = getNanos() / 1_000_000;
+    return new LoopLoad(
+        getNanos(), 0, timeSliceCount * process.machine.getCoreWaitNanos(), timeSliceCount);
   }
 
   /** Schedules an iteration. Safe to call from the code of any process. */

@@ -35,6 +35,7 @@ public final class SimulatedMachine {
   private long maxThreadStallNanos;
   private long sendDelayNanos;
   long copiedFrameBytes;
+  private long coreWaitNanos = Duration.ofMillis(10).toNanos();
 
   SimulatedMachine(Simulator simulator, String host, int index, SplittableRandom random) {
     this.simulator = simulator;
@@ -266,5 +267,14 @@ public final class SimulatedMachine {
       delayNanos += random.nextLong(maxThreadStallNanos + 1);
     }
     return delayNanos;
+  }
+
+  /** Sets the mean wait for a core that event loops report. The default is a saturated machine's. */
+  public void setCoreWait(Duration wait) {
+    coreWaitNanos = wait.toNanos();
+  }
+
+  long getCoreWaitNanos() {
+    return coreWaitNanos;
   }
 }

@@ -53,8 +53,6 @@ public final class ProduceHandler {
    */
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
 
-  /** The requests that follow a larger one could not all be read just before a tick. */
-  private static final int MAX_SMALL_REQUEST_BYTES = 16 << 10;
 
   /** What appending a batch costs in units of {@link SliceScheduler}. */
   private static final int BATCH_UNITS = 4;
@@ -255,7 +253,7 @@ public final class ProduceHandler {
       ProduceRequestData request, PendingProduce pending, int recordBytes) {
     pending.chargeQuota(recordBytes);
     long inputNanos = replicas.getNextInputNanos();
-    if (inputNanos != 0 && recordBytes <= MAX_SMALL_REQUEST_BYTES) {
+    if (inputNanos != 0 && recordBytes < Replicas.MIN_FULL_BATCH_BYTES) {
       pending.context.deferInput(inputNanos);
     }
     // Kafka ignores the timeout unless acks=all, so other requests may carry any value.

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.manager;
 
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -87,7 +88,7 @@ public final class ReplicaManager implements Replicas {
             store,
             metadata,
             session);
-    var tickInterval = new TickInterval(config, loop.getNanos());
+    var tickInterval = new TickInterval(config, loop.getNanos(), loop::sampleLoad);
     var tickClock = new TickClock(loop);
     var scheduler = new FlushScheduler(loop, store, tickInterval, tickClock);
     var confirmations = new LeadershipConfirmations(environment);
@@ -261,10 +262,25 @@ public final class ReplicaManager implements Replicas {
   }
 
   private void applyDelta(MetadataDelta delta) {
+    if (changesLeader(delta)) {
+      services.tickInterval().handleLeaderChange();
+      services.scheduler().flushWithoutTick();
+    }
     lifecycle.applyDelta(delta);
     if (withdrawal != null) {
       withdrawal.checkIsrs();
     }
+  }
+
+  private static boolean changesLeader(MetadataDelta delta) {
+    for (PartitionId partitionId : delta.changedPartitions()) {
+      PartitionState previous = delta.previousImage().getPartition(partitionId);
+      PartitionState current = delta.image().getPartition(partitionId);
+      if (previous != null && current != null && previous.leaderId() != current.leaderId()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void handleSync() {

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.metadata.PartitionState;
@@ -248,8 +249,8 @@ final class FollowerState implements ReceiveSession {
       return;
     }
     if (entry.batches.isReadable()) {
+      services.scheduler().recordAppend(BatchHeader.getBatchSizeBytes(entry.batches, entry.batches.readerIndex()));
       log.appendBatches(entry.batches);
-      services.tickInterval().countAppend();
     }
     if (log.getEndOffset() >= caughtUpOffset) {
       caughtUpOffset = Long.MAX_VALUE;

@@ -617,7 +617,7 @@ public final class LeaderState implements PartitionLeader {
         log.getEndOffset(),
         batch.getLong(batchIndex + BatchHeader.MAX_TIMESTAMP),
         callback);
-    services.tickInterval().countAppend();
+    services.scheduler().recordAppend(BatchHeader.getBatchSizeBytes(batch, batchIndex));
     replicateMutation();
   }
 

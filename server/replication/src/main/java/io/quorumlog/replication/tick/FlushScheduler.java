@@ -1,5 +1,6 @@
 package io.quorumlog.replication.tick;
 
+import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.storage.LogStore;
@@ -10,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The load-adaptive tick that decides when batches are sent to peers and when the WAL is synced.
  *
  * <p>A tick sends the new batches, waits briefly for those of the peers, and then syncs them all.
- * Under light load it runs as soon as the available input is handled, and does not wait. Under
- * heavy load ticks fall on the multiples of an interval on the {@link TickClock}. Peers thus tick
+ * With spare CPU time it runs as soon as the available input is handled, and does not wait. Under
+ * pressure ticks fall on the multiples of an interval on the {@link TickClock}. Peers thus tick
  * together, so a write waits for one tick instead of one on the leader and one on the follower.
  */
 public final class FlushScheduler {
@@ -25,6 +26,7 @@ public final class FlushScheduler {
   private final TickClock clock;
   private final ArrayDeque<Runnable> linkFlushes = new ArrayDeque<>();
   private final Trigger tickTrigger = new Trigger(this::runTick);
+  private final Trigger flushTrigger = new Trigger(this::flushAndSync);
   private final Trigger syncTrigger = new Trigger(this::startSync);
 
   /** The multiple of the interval at which the last tick was due. */
@@ -47,10 +49,23 @@ public final class FlushScheduler {
 
   /** Syncs the WAL with the next tick. */
   public void requestSync() {
-    if (!tickTrigger.isPending()) {
+    if (!tickTrigger.isPending() || interval.getNanos() == 0) {
       long nowNanos = clock.getNanos();
       tickTrigger.runWithin(interval.roundDown(nowNanos) + interval.getNanos() - nowNanos);
     }
+  }
+
+  /** Counts an append toward the load. A full batch does not wait for the tick. */
+  public void recordAppend(int batchBytes) {
+    interval.countAppend();
+    if (batchBytes >= Replicas.MIN_FULL_BATCH_BYTES && interval.getNanos() > 0) {
+      flushWithoutTick();
+    }
+  }
+
+  /** Sends and syncs all batches after the available input. */
+  public void flushWithoutTick() {
+    flushTrigger.runWithin(0);
   }
 
   /** Runs {@code flush} with the next tick. A link calls this once per flush. */
@@ -116,9 +131,7 @@ public final class FlushScheduler {
     if (startNanos != tickStartNanos) {
       beginTick(startNanos);
     }
-    for (int remaining = linkFlushes.size(); remaining > 0; remaining--) {
-      linkFlushes.remove().run();
-    }
+    flushLinks();
     if (interval.getNanos() == 0) {
       startSync();
     } else {
@@ -128,6 +141,17 @@ public final class FlushScheduler {
         requestSync();
       }
     }
+  }
+
+  private void flushLinks() {
+    for (int remaining = linkFlushes.size(); remaining > 0; remaining--) {
+      linkFlushes.remove().run();
+    }
+  }
+
+  private void flushAndSync() {
+    flushLinks();
+    startSync();
   }
 
   private void scheduleSync() {

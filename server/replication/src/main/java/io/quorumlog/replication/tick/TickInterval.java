@@ -1,9 +1,12 @@
 package io.quorumlog.replication.tick;
 
+import io.quorumlog.runtime.LoopLoad;
+import java.util.function.Supplier;
 import io.quorumlog.replication.ReplicationConfig;
 
 /**
- * The interval between the ticks of {@link FlushScheduler}. It is 0 under light load and grows with
+ * The interval between the ticks of {@link FlushScheduler}. It is what {@link CpuPressure} asks for,
+ * within a limit. That is 0 under light load, where a tick would gather nothing, and grows with
  * the append rate in powers of two, so the ticks of a busier broker are also ticks of its peers. It
  * is stretched further while the peers are slow to acknowledge, so that a shortage of CPU time
  * makes batches larger (journal/messages-per-record.md).
@@ -21,6 +24,7 @@ public final class TickInterval {
   /** Bounds the interval while acknowledgements are slow, as a multiple of that for the load. */
   private static final int MAX_STRETCH = 4;
 
+  private final CpuPressure pressure;
   private final long nominalNanos;
   private final int busyAppendsPerSecond;
   private long unstretchedNanos;
@@ -33,7 +37,8 @@ public final class TickInterval {
   private int latencyCount;
   private double meanLatencyNanos;
 
-  public TickInterval(ReplicationConfig config, long nowNanos) {
+  public TickInterval(ReplicationConfig config, long nowNanos, Supplier<LoopLoad> loadSampler) {
+    this.pressure = new CpuPressure(config.maxTickNanos(), loadSampler);
     this.nominalNanos = config.maxTickNanos();
     this.busyAppendsPerSecond = config.busyAppendsPerSecond();
     this.sampleStartNanos = nowNanos;
@@ -49,7 +54,7 @@ public final class TickInterval {
   }
 
   /** Counts one append to a log toward the load. */
-  public void countAppend() {
+  void countAppend() {
     appendCount++;
   }
 
@@ -89,9 +94,18 @@ public final class TickInterval {
     }
     latencySumNanos = 0;
     latencyCount = 0;
-    unstretchedNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount;
+    long maxNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount;
+    pressure.adaptInterval(nowNanos, maxNanos, meanLatencyNanos);
+    unstretchedNanos = pressure.getIntervalNanos();
     stretch = computeStretch();
     intervalNanos = stretch * unstretchedNanos;
+  }
+
+  /** Drops the interval, because producers now retry their batches one per round trip. */
+  public void handleLeaderChange() {
+    pressure.reset();
+    unstretchedNanos = 0;
+    intervalNanos = 0;
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.quorumlog.replication.tick;
 
+import org.junit.jupiter.api.Test;
+import io.quorumlog.runtime.LoopLoad;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.config.Settings;
@@ -9,6 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TickIntervalTest {
+  private static final long SATURATED_WAIT_MICROS = 5000;
+
+  private LoopLoad load = new LoopLoad(0, 0, 0, 0);
+
   @ParameterizedTest
   @CsvSource({
     "0, 2, 0",
@@ -22,13 +28,13 @@ class TickIntervalTest {
   })
   void growsInPowersOfTwoWithLoadAndPeerCount(
       int appendsPerSecond, int peerCount, long expectedMicros) {
-    var interval = new TickInterval(ReplicationConfig.parseSettings(new Settings(Map.of())), 0);
+    var interval = createInterval();
 
     for (long second = 1; second <= 10; second++) {
       for (int count = 0; count < appendsPerSecond; count++) {
         interval.countAppend();
       }
-      interval.adaptToLoad(second * 1_000_000_000, peerCount);
+      advanceSecond(interval, peerCount, 0, SATURATED_WAIT_MICROS);
     }
 
     assertThat(interval.getNanos()).isEqualTo(expectedMicros * 1000);
@@ -49,7 +55,7 @@ class TickIntervalTest {
   })
   void stretchesWithAckLatencyAndShrinksWithHysteresis(
       int appendsPerSecond, long firstLatencyMillis, long lastLatencyMillis, long expectedMillis) {
-    var interval = new TickInterval(ReplicationConfig.parseSettings(new Settings(Map.of())), 0);
+    var interval = createInterval();
 
     for (long second = 1; second <= 100; second++) {
       for (int count = 0; count < appendsPerSecond; count++) {
@@ -57,9 +63,63 @@ class TickIntervalTest {
       }
       interval.recordAckLatency(
           1_000_000 * (second <= 50 ? firstLatencyMillis : lastLatencyMillis));
-      interval.adaptToLoad(second * 1_000_000_000, 4);
+      advanceSecond(interval, 4, 0, SATURATED_WAIT_MICROS);
     }
 
     assertThat(interval.getNanos()).isEqualTo(expectedMillis * 1_000_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.3, 20, 1, 0", "0.5, 20, 1, 16", "0.9, 20, 1, 16", "0.3, 200, 1, 4", "0.3, 20, 7, 8"})
+  void shrinksOnlyWithoutPressure(
+      double utilization, long coreWaitMicros, long ackLatencyMillis, long expectedMillis) {
+    TickInterval interval = createInterval();
+    runBusySeconds(interval, 0.9, 20, 1);
+    assertThat(interval.getNanos()).isEqualTo(16_000_000);
+    runBusySeconds(interval, utilization, coreWaitMicros, ackLatencyMillis);
+    assertThat(interval.getNanos()).isEqualTo(expectedMillis * 1_000_000);
+  }
+
+  @Test
+  void isZeroAfterLeaderChangeUntilPressureIsMeasuredAgain() {
+    TickInterval interval = createInterval();
+    runBusySeconds(interval, 0, SATURATED_WAIT_MICROS, 1);
+    interval.handleLeaderChange();
+    assertThat(interval.getNanos()).isZero();
+    runBusySecond(interval, 0, SATURATED_WAIT_MICROS, 1);
+    assertThat(interval.getNanos()).isZero();
+    runBusySecond(interval, 0, SATURATED_WAIT_MICROS, 1);
+    assertThat(interval.getNanos()).isEqualTo(16_000_000);
+  }
+
+  private TickInterval createInterval() {
+    return new TickInterval(ReplicationConfig.parseSettings(new Settings(Map.of())), 0, () -> load);
+  }
+
+  private void runBusySeconds(
+      TickInterval interval, double utilization, long coreWaitMicros, long ackLatencyMillis) {
+    for (int second = 0; second < 30; second++) {
+      runBusySecond(interval, utilization, coreWaitMicros, ackLatencyMillis);
+    }
+  }
+
+  private void runBusySecond(
+      TickInterval interval, double utilization, long coreWaitMicros, long ackLatencyMillis) {
+    for (int count = 0; count < 100_000; count++) {
+      interval.countAppend();
+    }
+    interval.recordAckLatency(ackLatencyMillis * 1_000_000);
+    advanceSecond(interval, 4, utilization, coreWaitMicros);
+  }
+
+  private void advanceSecond(
+      TickInterval interval, int peerCount, double utilization, long coreWaitMicros) {
+    load =
+        new LoopLoad(
+            load.elapsedNanos() + 1_000_000_000,
+            load.busyNanos() + (long) (utilization * 1e9),
+            load.coreWaitNanos() + 100 * coreWaitMicros * 1000,
+            load.timeSliceCount() + 100);
+    interval.adaptToLoad(load.elapsedNanos(), peerCount);
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import io.quorumlog.runtime.LoopLoad;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -75,6 +76,7 @@ final class SystemEventLoop implements EventLoop {
   private ArrayDeque<Runnable> runningTasks = new ArrayDeque<>();
   private volatile boolean hasQueuedTasks;
   private long clientInputNanos;
+  private long busyNanos;
   private SocketPlacement socketPlacement = currentLoop -> currentLoop;
 
   SystemEventLoop(SystemRuntime runtime, Transport transport, String name, RandomGenerator random) {
@@ -137,6 +139,11 @@ final class SystemEventLoop implements EventLoop {
   @Override
   public boolean isRunnable() {
     return threadState.isRunnable();
+  }
+
+  @Override
+  public LoopLoad sampleLoad() {
+    return threadState.readLoad(getNanos(), busyNanos);
   }
 
   @Override
@@ -250,12 +257,15 @@ final class SystemEventLoop implements EventLoop {
       return 0;
     }
     long startNanos = getNanos();
+    long startBusyNanos = busyNanos;
     try {
       callback.run();
     } catch (Throwable cause) {
       runtime.halt(cause);
     }
     long endNanos = getNanos();
+    // Replaces what nested callbacks have added.
+    busyNanos = startBusyNanos + endNanos - startNanos;
     taskMonitor.recordTask(callback, startNanos, endNanos);
     return endNanos - startNanos;
   }

@@ -282,6 +282,10 @@ final class SeededRun {
       node.getMachine()
           .getDisk()
           .setSyncLatency(Duration.ofNanos(150_000), Duration.ofMillis(drawValue(1, 5, 30)));
+      if (node.getId() % 3 == 0) {
+        // Peers then differ in their tick intervals.
+        node.getMachine().setCoreWait(Duration.ZERO);
+      }
     }
     return cluster;
   }
