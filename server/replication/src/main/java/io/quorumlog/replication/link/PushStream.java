@@ -33,6 +33,7 @@ public final class PushStream {
   private final SequencedSet<SendSession> unopenedSessions = new LinkedHashSet<>();
 
   private int unansweredOpenCount;
+  private int meanEntryBytes;
   private long ackedSequence;
   private long unackedBytes;
   private boolean ackRequested;
@@ -153,6 +154,9 @@ public final class PushStream {
     }
     int startIndex = output.writerIndex();
     int previousEntryCount = unackedEntries.size();
+    // A buffer that grows entry by entry is copied each time.
+    output.ensureWritable(
+        (int) Math.min(environment.config().chunkBytes(), (long) readySessions.size() * meanEntryBytes));
     while (!readySessions.isEmpty()
         && output.writerIndex() - startIndex < environment.config().chunkBytes()) {
       readySessions.remove().writeLiveEntry(output, environment.config().chunkBytes());
@@ -175,6 +179,9 @@ public final class PushStream {
         new SentFrame(
             sizeBytes, link.getPeer().getLastRequestNumber(), environment.clock().getNanos()));
     unackedBytes += sizeBytes;
+    if (needsSync) {
+      meanEntryBytes = sizeBytes / (unackedEntries.size() - previousEntryCount);
+    }
     return PeerLink.ACK_REQUESTED | (needsSync ? PeerLink.SYNC_REQUESTED : 0);
   }
 

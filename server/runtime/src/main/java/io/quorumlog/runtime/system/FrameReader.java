@@ -1,5 +1,8 @@
 package io.quorumlog.runtime.system;
 
+import io.netty.util.ReferenceCountUtil;
+import java.util.function.ToIntFunction;
+import java.util.ArrayDeque;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -22,6 +25,9 @@ final class FrameReader {
   /** The unconsumed bytes, or null if there are none. */
   private @Nullable ByteBuf buffer;
 
+  /** Assembled frames, and what follows them, while {@link #buffer} starts with a whole frame. */
+  private final ArrayDeque<ByteBuf> laterInputs = new ArrayDeque<>(0);
+
   /**
    * Whether {@link #buffer} is a socket read buffer, which is too large to keep for a few bytes.
    */
@@ -43,9 +49,18 @@ final class FrameReader {
    */
   void append(ByteBuf input, boolean admitted) {
     lastFrameBytes = admitted ? lastFrameBytes : 0;
-    if (buffer == null) {
+    if (!laterInputs.isEmpty() || (input.readableBytes() > MAX_SPARE_BYTES && hasWholeFrame())) {
+      laterInputs.add(input);
+    } else {
+      mergeInput(input);
+    }
+  }
+
+  private void mergeInput(ByteBuf input) {
+    if (buffer == null || !buffer.isReadable()) {
+      ReferenceCountUtil.release(buffer);
       buffer = input;
-      borrowed = true;
+      borrowed = input.capacity() <= MAX_SPARE_BYTES;
       return;
     }
     if (buffer.writableBytes() < input.readableBytes()) {
@@ -65,11 +80,20 @@ final class FrameReader {
   }
 
   int getBufferedBytes() {
-    return buffer == null ? 0 : buffer.readableBytes();
+    return sumOverBuffers(ByteBuf::readableBytes);
   }
 
   int getCapacityBytes() {
-    return buffer == null ? 0 : buffer.capacity();
+    return sumOverBuffers(ByteBuf::capacity);
+  }
+
+  private int sumOverBuffers(ToIntFunction<ByteBuf> measure) {
+    return (buffer == null ? 0 : measure.applyAsInt(buffer))
+        + (laterInputs.isEmpty() ? 0 : laterInputs.stream().mapToInt(measure).sum());
+  }
+
+  private boolean hasWholeFrame() {
+    return buffer != null && buffer.readableBytes() - Integer.BYTES >= Math.max(0, getFrameBytes());
   }
 
   /** Returns the unchecked length of the next frame, or 0 if that has not arrived. */
@@ -96,7 +120,7 @@ final class FrameReader {
     if (hasChecksums && buffer.readableBytes() >= FrameChecksum.HEADER_BYTES) {
       FrameChecksum.checkHeader(buffer);
     }
-    return buffer.readableBytes() - Integer.BYTES >= frameBytes;
+    return hasWholeFrame();
   }
 
   /** Passes the next frame to {@code handler}. Requires {@link #hasFrame}. */
@@ -112,6 +136,9 @@ final class FrameReader {
     }
     handler.handleFrame(frames);
     frames.setIndex(frameEndIndex, writerIndex);
+    while (!laterInputs.isEmpty() && !hasWholeFrame()) {
+      mergeInput(laterInputs.remove());
+    }
   }
 
   /** Returns memory that the unconsumed bytes do not need. */
@@ -128,6 +155,9 @@ final class FrameReader {
   }
 
   void release() {
+    while (!laterInputs.isEmpty()) {
+      laterInputs.remove().release();
+    }
     if (buffer != null) {
       buffer.release();
       buffer = null;

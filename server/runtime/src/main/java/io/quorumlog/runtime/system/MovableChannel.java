@@ -1,5 +1,7 @@
 package io.quorumlog.runtime.system;
 
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -26,6 +28,13 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
   /** A network thread writes this much of a frame before it turns to its other sockets. */
   private static final int BULK_WRITE_BYTES = 1 << 20;
 
+  private static final int MAX_ASSEMBLED_FRAME_BYTES = 4 << 20;
+
+  /** The owner then gets an incomplete frame, whose progress its timeouts depend on. */
+  private static final long ASSEMBLY_TIMEOUT_MILLIS = 20;
+
+  final AssemblyBudget assemblyBudget;
+  private final FrameAssembler assembler = new FrameAssembler(this::allocateFrame, this::passInput);
   private final SystemEventLoop owner;
   private final SystemConnection connection;
   private final Channel channel;
@@ -36,6 +45,9 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
 
   private volatile boolean readRequested = true;
   private volatile boolean readQueueFull;
+  /** Confined to the socket's loop. */
+  private @Nullable ScheduledFuture<?> assemblyTimer;
+
   private SystemEventLoop socketLoop;
   private boolean moving;
   private long bulkEndNanos;
@@ -50,6 +62,7 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
 
   MovableChannel(SystemEventLoop owner, SystemConnection connection, Channel channel) {
     this.owner = owner;
+    this.assemblyBudget = new AssemblyBudget(owner.availableAssemblyBytes);
     this.connection = connection;
     this.channel = channel;
     this.socketLoop = owner;
@@ -161,6 +174,7 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
   }
 
   void close() {
+    assemblyBudget.close();
     var _ = channel.close();
   }
 
@@ -190,11 +204,40 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf input = (ByteBuf) message;
     if (!hasReceivedInput) {
       hasReceivedInput = true;
       peerSubject = TlsContext.getPeerSubject(channel);
     }
+    assembler.addInput((ByteBuf) message);
+  }
+
+  private @Nullable ByteBuf allocateFrame(int sizeBytes) {
+    if (isOnOwner()
+        || !readRequested
+        || sizeBytes <= SystemConnection.READ_BUFFER_BYTES
+        || sizeBytes > MAX_ASSEMBLED_FRAME_BYTES
+        || !assemblyBudget.tryCharge(sizeBytes)) {
+      return null;
+    }
+    cancelAssemblyTimer();
+    assemblyTimer =
+        channel.eventLoop().schedule(assembler::flushFrame, ASSEMBLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    return channel.alloc().directBuffer(sizeBytes);
+  }
+
+  private void endAssembly() {
+    cancelAssemblyTimer();
+    assembler.flushFrame();
+  }
+
+  private void cancelAssemblyTimer() {
+    if (assemblyTimer != null) {
+      assemblyTimer.cancel(false);
+      assemblyTimer = null;
+    }
+  }
+
+  private void passInput(ByteBuf input) {
     if (isOnOwner()) {
       connection.receiveInput(input);
       return;
@@ -223,6 +266,7 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    endAssembly();
     runOnOwner(connection::handleChannelClose);
   }
 
@@ -277,6 +321,7 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
       owner.execute(this::finishMove);
       return;
     }
+    endAssembly();
     owner.runtime.getMovingChannels().add(channel);
     // A task in the owner's queue keeps later reads behind those that are queued there.
     channel.deregister().addListener(_ -> owner.execute(() -> enterLoop(target)));

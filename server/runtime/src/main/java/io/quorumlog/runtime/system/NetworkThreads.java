@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import io.quorumlog.runtime.LoopLoad;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,13 +12,13 @@ import java.util.concurrent.TimeUnit;
  * own I/O. Confined to that loop.
  */
 final class NetworkThreads implements SocketPlacement {
-  private static final double OFFLOAD_UTILIZATION = 0.75;
+  private static final double OFFLOAD_UTILIZATION = 0.5;
 
-  /** Socket I/O is up to two thirds of a loop's work, so taking it back does not saturate it. */
-  private static final double RETURN_UTILIZATION = 0.2;
+  /** Socket I/O is up to three quarters of a loop's work, so taking it back does not saturate it. */
+  private static final double RETURN_UTILIZATION = 0.12;
 
-  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final int READS_PER_SAMPLE = 512;
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int READS_PER_SAMPLE = 128;
 
   private final SystemEventLoop owner;
   private final int maxThreadCount;
@@ -29,10 +30,7 @@ final class NetworkThreads implements SocketPlacement {
 
   private int nextIndex;
   private int readCount;
-  private long sampleStartNanos;
-
-  /** The owner's CPU time at {@link #sampleStartNanos}, or -1 if it was not measured. */
-  private long sampleStartCpuNanos = -1;
+  private LoopLoad sampleStart = new LoopLoad(0, 0, 0, 0);
 
   NetworkThreads(SystemEventLoop owner, int maxThreadCount) {
     this.owner = owner;
@@ -71,23 +69,17 @@ final class NetworkThreads implements SocketPlacement {
   }
 
   private void sampleUtilization() {
-    long elapsedNanos = owner.getNanos() - sampleStartNanos;
-    if (elapsedNanos < SAMPLE_INTERVAL_NANOS) {
+    if (owner.getNanos() - sampleStart.elapsedNanos() < SAMPLE_INTERVAL_NANOS) {
       return;
     }
-    // With so few reads there is no I/O to offload, and the management classes stay unloaded.
-    long cpuNanos =
-        elapsedNanos > 2 * SAMPLE_INTERVAL_NANOS
-            ? -1
-            : ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    double utilization =
-        sampleStartCpuNanos < 0 ? 0 : (double) (cpuNanos - sampleStartCpuNanos) / elapsedNanos;
-    if (utilization > OFFLOAD_UTILIZATION) {
+    LoopLoad sampleEnd = owner.sampleLoad();
+    LoopLoad load = sampleEnd.subtract(sampleStart);
+    sampleStart = sampleEnd;
+    // Further threads cannot help a loop that is busy because it waits for a core.
+    if (load.busyNanos() - load.coreWaitNanos() > OFFLOAD_UTILIZATION * load.elapsedNanos()) {
       threadCount = Math.min(maxThreadCount, Runtime.getRuntime().availableProcessors() / 2);
-    } else if (utilization < RETURN_UTILIZATION) {
+    } else if (load.getUtilization() < RETURN_UTILIZATION) {
       threadCount = 0;
     }
-    sampleStartNanos += elapsedNanos;
-    sampleStartCpuNanos = cpuNanos;
   }
 }

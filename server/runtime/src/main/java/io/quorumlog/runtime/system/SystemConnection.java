@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SystemConnection implements Connection {
 
-  private static final int READ_BUFFER_BYTES = 32 * 1024;
+  static final int READ_BUFFER_BYTES = 32 * 1024;
 
   /** Bounds the time for which one connection can keep its loop from the others. */
   static final int MAX_READS_PER_ITERATION = 8;
@@ -73,6 +73,7 @@ final class SystemConnection implements Connection {
   private boolean inputDeferred;
   private boolean deliveryPostponed;
   private boolean delivering;
+  private boolean isFrameAnnounced;
   private boolean closedByPeer;
 
   /** Also read by the name resolver's thread. */
@@ -407,7 +408,7 @@ final class SystemConnection implements Connection {
     try {
 
       while (hasFrame() && readEnabled && !loop.runtime.isHalted()) {
-        reader.deliverFrame(getHandler());
+        deliverFrame();
       }
       // Frames that arrived before the close are delivered first, unless the handler waits for
       // output that can no longer be sent.
@@ -416,7 +417,7 @@ final class SystemConnection implements Connection {
       } else if (closedByPeer) {
         getHandler().handlePendingClose();
       } else if (open && reader.getBufferedBytes() >= Integer.BYTES && !hasFrame()) {
-        getHandler().handleIncompleteFrame(reader.getFrameBytes());
+        announceFrame();
       }
     } catch (MalformedMessageException e) {
       logRejection(String.valueOf(e.getMessage()));
@@ -433,6 +434,25 @@ final class SystemConnection implements Connection {
     } else {
       reader.release();
     }
+  }
+
+  /** A large frame that has arrived whole needs the same admission as one that is incomplete. */
+  private void deliverFrame() {
+    int sizeBytes = Integer.BYTES + reader.getFrameBytes();
+    if (sizeBytes > READ_BUFFER_BYTES) {
+      if (isClient && !isFrameAnnounced) {
+        announceFrame();
+        return;
+      }
+      Objects.requireNonNull(channel).assemblyBudget.releaseBytes(sizeBytes);
+    }
+    isFrameAnnounced = false;
+    reader.deliverFrame(getHandler());
+  }
+
+  private void announceFrame() {
+    isFrameAnnounced = true;
+    getHandler().handleIncompleteFrame(reader.getFrameBytes());
   }
 
   void logRejection(String reason) {

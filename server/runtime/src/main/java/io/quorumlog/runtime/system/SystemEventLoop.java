@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.quorumlog.runtime.LoopLoad;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ManualIoEventLoop;
@@ -54,6 +55,9 @@ final class SystemEventLoop implements EventLoop {
   /** The read buffers that network threads have passed to this loop, which has not taken them. */
   final AtomicInteger queuedReadCount = new AtomicInteger();
 
+  /** What remains of the limit that the {@link AssemblyBudget}s of this loop share. */
+  final AtomicLong availableAssemblyBytes;
+
   private final Thread thread;
   private final KernelThreadState threadState = new KernelThreadState();
   private final ManualIoEventLoop nettyLoop;
@@ -82,6 +86,8 @@ final class SystemEventLoop implements EventLoop {
   SystemEventLoop(SystemRuntime runtime, Transport transport, String name, RandomGenerator random) {
     this.runtime = runtime;
     this.random = random;
+    this.availableAssemblyBytes =
+        new AtomicLong(runtime.getMemoryBudget().directBytes() / AssemblyBudget.DIRECT_MEMORY_DIVISOR);
     this.taskMonitor = new TaskMonitor(name, this::getCpuNanos);
     this.allocator =
         new RecyclingAllocator(
