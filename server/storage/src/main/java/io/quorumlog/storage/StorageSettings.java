@@ -14,10 +14,10 @@ public final class StorageSettings {
   public static final Setting<Integer> CACHE_BYTES =
       Setting.ofInt(
           "log.cache.bytes",
-          64 * MIB,
+          512 * MIB,
           KIB,
           Integer.MAX_VALUE,
-          "The off-heap memory for recent batches, at most a quarter of the direct memory, allocated on demand. Appends pause while half of it is unsynced.");
+          "The off-heap memory for recent batches, at most a quarter of the direct memory, allocated on demand. Beyond 64 MiB it holds only the last 4 s. Appends pause while half of it, or 32 MiB, is unsynced.");
   public static final Setting<Duration> CACHE_RETENTION =
       Setting.ofMillis(
           "log.cache.retention.ms",

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.wal.WalBuffer;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
@@ -113,6 +114,7 @@ final class CheckpointWriter {
   private final long spillThresholdBytes;
   private final long minFreeBytes;
   private final int maxFileNumber;
+  private WalBuffer.@Nullable Snapshot walCache;
   private SegmentSet segmentSet;
   private ProducerFileSet producerFiles;
 
@@ -157,6 +159,10 @@ final class CheckpointWriter {
   /** Returns the number after which those of the files of the next checkpoint start. */
   private int getLastReservedNumber() {
     return Math.max(previous.number(), maxFileNumber);
+  }
+
+  void setWalCache(WalBuffer.Snapshot walCache) {
+    this.walCache = walCache;
   }
 
   StoreState getState() {
@@ -274,7 +280,7 @@ final class CheckpointWriter {
     List<SkippedData.Batch> skippedBatches = new ArrayList<>();
     Set<PartitionId> partitionsWithSkippedBatches = new HashSet<>();
     try (OpenFiles files = new OpenFiles(disk)) {
-      FrameReader reader = new FrameReader(files, readBuffer);
+      FrameReader reader = new FrameReader(files, readBuffer, walCache);
       BatchMover.DamageHandler damageHandler =
           (partitionId, log, tailIndex, cause) -> {
             log.markUnreadable(partitionId, log.tail.getEndOffset(tailIndex) - 1, cause);

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.wal.WalBuffer;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -395,8 +396,10 @@ final class Checkpointer {
     List<WalFrame> frames = state == null ? List.of() : wal.copyFrames();
     snapshot = null;
     RetentionSource source = retentionSource;
+    WalBuffer.Snapshot walCache = wal.getBuffer().createSnapshot();
     return () -> {
       CheckpointWriter current = getWriter();
+      current.setWalCache(walCache);
       current.getState().retentionSource = source;
       CheckpointWriter.Result result;
       try {

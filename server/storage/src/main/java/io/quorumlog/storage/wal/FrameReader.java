@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class FrameReader {
   private static final int HEAP_PIECE_BYTES = 64 * 1024;
 
+  /** Smaller ranges share their reads, so the cache would save them little. */
+  private static final int MIN_CACHED_RANGE_BYTES = 8 * 1024;
+
+  private final WalBuffer.@Nullable Snapshot cache;
   private final OpenFiles files;
   private final ByteBuffer buffer;
   private final WalSector sectors;
@@ -26,6 +30,12 @@ public final class FrameReader {
   private int bufferedBytes;
 
   public FrameReader(OpenFiles files, ByteBuffer buffer) {
+    this(files, buffer, null);
+  }
+
+  /** Large ranges are copied from {@code cache} while it has them. */
+  public FrameReader(OpenFiles files, ByteBuffer buffer, WalBuffer.@Nullable Snapshot cache) {
+    this.cache = cache;
     this.files = files;
     this.buffer = buffer;
     this.sectors = new WalSector(buffer);
@@ -48,6 +58,11 @@ public final class FrameReader {
       throws IOException {
     if (frame == null) {
       throw new DamagedDataException("no file holds WAL position=" + position);
+    }
+    if (cache != null
+        && sizeBytes >= MIN_CACHED_RANGE_BYTES
+        && cache.tryCopyBytes(position, sizeBytes, target, targetIndex)) {
+      return;
     }
     long endPosition = position + sizeBytes;
     long endFileOffset =

@@ -1,5 +1,7 @@
 package io.quorumlog.storage.wal;
 
+import java.util.concurrent.TimeUnit;
+import java.lang.invoke.VarHandle;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.config.Settings;
@@ -15,6 +17,39 @@ import java.util.List;
  */
 public final class WalBuffer {
   private static final int MAX_CHUNK_BYTES = 256 * 1024;
+
+  /** The cache grows beyond this only while its oldest bytes are younger than the next constant. */
+  static final int BASE_BYTES = 64 << 20;
+
+  /** Under heavy load, a checkpoint and the consumers have read a batch by this age. */
+  private static final long BURST_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** The bytes that were synced and cached at one time, for another thread to read. */
+  public final class Snapshot {
+    private final List<Chunk> cachedChunks = List.copyOf(chunks);
+    private final long firstPosition = startPosition;
+    private final long limitPosition = syncedPosition;
+
+    private Snapshot() {}
+
+    /** Returns false, with undefined bytes in {@code target}, unless the range is still cached. */
+    boolean tryCopyBytes(long position, int length, ByteBuffer target, int targetIndex) {
+      if (position < startPosition || position + length > limitPosition) {
+        return false;
+      }
+      for (int copiedBytes = 0; copiedBytes < length; ) {
+        long offset = position + copiedBytes - firstPosition;
+        int byteIndex = (int) (offset % chunkBytes);
+        int count = Math.min(length - copiedBytes, chunkBytes - byteIndex);
+        ByteBuffer source = cachedChunks.get((int) (offset / chunkBytes)).memory;
+        target.put(targetIndex + copiedBytes, source, byteIndex, count);
+        copiedBytes += count;
+      }
+      // The event loop raises startPosition before it overwrites a chunk.
+      VarHandle.loadLoadFence();
+      return position >= startPosition;
+    }
+  }
 
   /** Two views of the same memory: the sync worker reads slices of {@code memory}. */
   private static final class Chunk {
@@ -34,7 +69,7 @@ public final class WalBuffer {
   private final long retentionNanos;
   private final List<Chunk> chunks = new ArrayList<>();
 
-  private long startPosition;
+  private volatile long startPosition;
   private long endPosition;
 
   /** Chunks that reach beyond this position are not reused. */
@@ -52,6 +87,10 @@ public final class WalBuffer {
 
   public long getStartPosition() {
     return startPosition;
+  }
+
+  public Snapshot createSnapshot() {
+    return new Snapshot();
   }
 
   long getEndPosition() {
@@ -120,11 +159,23 @@ public final class WalBuffer {
     if (!chunks.isEmpty()) {
       chunks.getLast().filledNanos = nowNanos;
     }
-    boolean canReuse =
-        isOldestChunkSynced()
-            && (chunks.size() >= maxChunkCount
-                || nowNanos - chunks.getFirst().filledNanos >= retentionNanos);
-    chunks.add(canReuse ? removeOldestChunk() : new Chunk(chunkBytes));
+    Chunk chunk = isOldestChunkExpired(nowNanos) ? removeOldestChunk() : new Chunk(chunkBytes);
+    if (exceedsBase() && nowNanos - chunks.getFirst().filledNanos >= 2 * BURST_RETENTION_NANOS && isOldestChunkSynced()) {
+      // Returns the memory of a burst to the garbage collector.
+      removeOldestChunk();
+    }
+    chunks.add(chunk);
+  }
+
+  private boolean exceedsBase() {
+    return (long) chunks.size() * chunkBytes >= BASE_BYTES;
+  }
+
+  private boolean isOldestChunkExpired(long nowNanos) {
+    return isOldestChunkSynced()
+        && (chunks.size() >= maxChunkCount
+            || nowNanos - chunks.getFirst().filledNanos
+                >= (exceedsBase() ? Math.min(retentionNanos, BURST_RETENTION_NANOS) : retentionNanos));
   }
 
   private boolean isOldestChunkSynced() {
@@ -132,7 +183,9 @@ public final class WalBuffer {
   }
 
   private Chunk removeOldestChunk() {
-    startPosition += chunkBytes;
+    long nextPosition = startPosition + chunkBytes;
+    startPosition = nextPosition;
+    VarHandle.storeStoreFence();
     return chunks.removeFirst();
   }
 }

@@ -82,7 +82,7 @@ public final class WriteAheadLog {
             .getMemoryBudget()
             .limitBytes(MemoryBudget.Pool.RECORD_CACHE, settings.get(StorageSettings.CACHE_BYTES));
     this.buffer = new WalBuffer(loop, settings, cacheBytes, syncedCursor.position());
-    this.maxUnsyncedBytes = cacheBytes / 2;
+    this.maxUnsyncedBytes = Math.min(cacheBytes, WalBuffer.BASE_BYTES) / 2;
     this.onSynced = onSynced;
     this.frames = new ArrayList<>(frames);
   }
