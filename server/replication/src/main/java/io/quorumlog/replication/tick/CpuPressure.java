@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class CpuPressure {
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int NOMINAL_TO_MIN_INTERVAL_RATIO = 8;
-  private static final double HIGH_UTILIZATION = 0.6;
-  private static final double LOW_UTILIZATION = 0.35;
+  private static final double HIGH_UTILIZATION = 0.45;
+  private static final double LOW_UTILIZATION = 0.28;
 
-  /** A write waits for about eight wake-ups, and on average for half of an interval. */
-  private static final int INTERVAL_TO_CORE_WAIT_RATIO = 16;
+  /** A write waits for about eight wake-ups here, as many at its clients, and for half an interval. */
+  private static final int INTERVAL_TO_CORE_WAIT_RATIO = 32;
 
   private final long nominalNanos;
   private final Supplier<LoopLoad> loadSampler;

@@ -70,7 +70,7 @@ class TickIntervalTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.3, 20, 1, 0", "0.5, 20, 1, 16", "0.9, 20, 1, 16", "0.3, 200, 1, 4", "0.3, 20, 7, 8"})
+  @CsvSource({"0.2, 10, 1, 0", "0.4, 10, 1, 16", "0.9, 10, 1, 16", "0.2, 100, 1, 4", "0.2, 10, 7, 8"})
   void shrinksOnlyWithoutPressure(
       double utilization, long coreWaitMicros, long ackLatencyMillis, long expectedMillis) {
     TickInterval interval = createInterval();

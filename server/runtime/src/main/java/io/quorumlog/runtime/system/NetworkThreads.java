@@ -12,10 +12,10 @@ import java.util.concurrent.TimeUnit;
  * own I/O. Confined to that loop.
  */
 final class NetworkThreads implements SocketPlacement {
-  private static final double OFFLOAD_UTILIZATION = 0.5;
+  private static final double OFFLOAD_UTILIZATION = 0.7;
 
-  /** Socket I/O is up to three quarters of a loop's work, so taking it back does not saturate it. */
-  private static final double RETURN_UTILIZATION = 0.12;
+  /** Socket I/O is up to two thirds of a loop's work, so taking it back does not saturate it. */
+  private static final double RETURN_UTILIZATION = 0.2;
 
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int READS_PER_SAMPLE = 128;
