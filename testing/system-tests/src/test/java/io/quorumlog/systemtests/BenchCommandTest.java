@@ -36,7 +36,8 @@ class BenchCommandTest {
     assertThat(table)
         .contains("+lean", "kill-broker x1", "kill-controller x1")
         // Every stage was found in the nodes' logs.
-        .containsPattern("outageConsumer\\nkill-broker x1( +\\d+){12}\\n")
+        // A fencing that releases the broker at once needs no confirmation.
+        .containsPattern("outageConsumer\\nkill-broker x1( +\\d+){5} +(\\d+|-)( +\\d+){6}\\n")
         .containsPattern("recovery\\nkill-broker x1( +\\d+){6}\\n")
         .containsPattern("PASSED: [1-9]\\d* records");
     assertThat(directory.resolve("timeline.svg")).content().contains("<polyline", "kill-broker");

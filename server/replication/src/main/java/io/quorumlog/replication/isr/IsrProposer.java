@@ -48,7 +48,7 @@ public final class IsrProposer {
     leadersToReview.add(leader);
   }
 
-  /** Reviews {@code leader} without delay, because its partition is not writable. */
+  /** Reviews {@code leader} without delay, because writes or a later election would wait for it. */
   public void requestUrgentReview(PartitionLeader leader) {
     requestReview(leader);
     if (!reviewScheduled) {

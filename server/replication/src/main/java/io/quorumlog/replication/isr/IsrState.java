@@ -77,6 +77,11 @@ public final class IsrState {
     return state.elrMask() != 0 && (!isBelowMinimum() || state.isMovingToSoleIsrMember());
   }
 
+  /** Returns whether an election would wait for replicas that a proposal can release. */
+  public boolean hasReleasableFormerMembers() {
+    return state.getFormerMemberMask() != 0 && !isBelowMinimum();
+  }
+
   /** Returns whether the other ISR members reach the minimum, and hold at least two copies. */
   public boolean canSpareSlowFollowers() {
     int memberCount = 1;
@@ -166,7 +171,7 @@ public final class IsrState {
                 && joiningMask == 0
                 && hasElectableElrMember());
     boolean shouldResign = needsElection || (leader.isDamaged() && hasFollowers());
-    boolean hasFormerMembers = state.getFormerMemberMask() != 0 && !isBelowMinimum();
+    boolean hasFormerMembers = hasReleasableFormerMembers();
     if (proposalPending
         || (targetMask == state.isrMask()
             && !hasFormerMembers

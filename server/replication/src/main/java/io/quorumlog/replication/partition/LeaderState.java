@@ -654,7 +654,7 @@ public final class LeaderState implements PartitionLeader {
       }
     }
     followers = updated;
-    if (isr.needsConfirmation()) {
+    if (isr.needsConfirmation() || isr.hasReleasableFormerMembers()) {
       services.proposer().requestUrgentReview(this);
     } else {
       services.proposer().requestReview(this);
