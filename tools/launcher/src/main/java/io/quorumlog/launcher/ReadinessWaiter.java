@@ -1,5 +1,6 @@
 package io.quorumlog.launcher;
 
+import io.quorumlog.node.NodeRole;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import java.io.IOException;
@@ -32,7 +33,8 @@ final class ReadinessWaiter {
   void waitUntilAnswering(int nodeId, Duration timeout) throws IOException, InterruptedException {
     waitForNodes(
         List.of(directory.readManifest().getNode(nodeId)),
-        node -> NodeProbe.isAnswering(directory, node),
+        // A controller's HTTP listener may be out of reach, and the voter change waits for it anyway.
+        node -> node.role() == NodeRole.CONTROLLER ? NodeProbe.isAnswering(node) : NodeProbe.isAnswering(directory, node),
         timeout);
   }
 
