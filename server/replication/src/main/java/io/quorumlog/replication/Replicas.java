@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Replicas extends LocalReplicas {
   /**
-   * A batch of this size, half of the Java producer's default {@code batch.size}, waits for no tick.
-   * The delay would not make the next one larger, and would limit its producer to five per tick.
+   * A batch of this size, half of the Java producer's default {@code batch.size}, waits for no
+   * tick. The delay would not make the next one larger, and would limit its producer to five per
+   * tick.
    */
   int MIN_FULL_BATCH_BYTES = 8 << 10;
 

@@ -74,7 +74,8 @@ class TickTest {
       startTimedAppend(1, new LongSummaryStatistics());
       cluster.simulator.runFor(Duration.ofNanos(125_000));
     }
-    assertThat(cluster.getBroker(1).replicas().getTickIntervalNanos()).isEqualTo(INTERVAL_MILLIS * 1_000_000L);
+    assertThat(cluster.getBroker(1).replicas().getTickIntervalNanos())
+        .isEqualTo(INTERVAL_MILLIS * 1_000_000L);
     paddingBytes = Replicas.MIN_FULL_BATCH_BYTES;
     LongSummaryStatistics latencyMillis = new LongSummaryStatistics();
     for (int count = 0; count < 4; count++) {
@@ -112,6 +113,10 @@ class TickTest {
           latencyMillis.accept((broker.loop().getNanos() - startNanos) / 1_000_000);
         };
     Replica replica = broker.getReplica(partitions.get(brokerId - 1));
-    broker.loop().execute(() -> replica.appendBatch(TestBatches.createBatch(1, -1, -1, 1, paddingBytes), callback));
+    broker
+        .loop()
+        .execute(
+            () ->
+                replica.appendBatch(TestBatches.createBatch(1, -1, -1, 1, paddingBytes), callback));
   }
 }

@@ -8,8 +8,7 @@ package io.quorumlog.runtime;
  * @param coreWaitNanos the time for which its thread was runnable and had no core
  * @param timeSliceCount how often its thread was given a core
  */
-public record LoopLoad(
-    long elapsedNanos, long busyNanos, long coreWaitNanos, long timeSliceCount) {
+public record LoopLoad(long elapsedNanos, long busyNanos, long coreWaitNanos, long timeSliceCount) {
   /** Returns the load from the sample {@code earlier} to this one. */
   public LoopLoad subtract(LoopLoad earlier) {
     return new LoopLoad(

@@ -1,17 +1,25 @@
 package io.quorumlog.fuzz;
 
 import io.quorumlog.common.StartupException;
+import io.quorumlog.coordinator.state.ProducerIdentity;
+import io.quorumlog.protocol.admin.OperationsQuery;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.simulated.SimulatedNetwork;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
+import io.quorumlog.simulation.client.TransactionRequests;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Changes node-to-node frames while a cluster goes through failovers that use every {@link
@@ -39,6 +47,12 @@ final class PeerTarget implements Target {
     if (service == Service.FENCING_NOTICE) {
       fenceBrokerWithoutPeers(cluster);
     }
+    if (service == Service.NODE_HEALTH) {
+      checkStop(cluster);
+    }
+    if (service == Service.TRANSACTIONS) {
+      runTransactions(cluster);
+    }
     runFailovers(cluster, partition);
     cluster.getSimulator().getNetwork().setFrameFilter((_, frame) -> frame);
     if (!mutator.accepted) {
@@ -58,6 +72,49 @@ final class PeerTarget implements Target {
         List.of(cluster.getBroker(4).getMachine()));
     cluster.getSimulator().runFor(Duration.ofSeconds(6));
     network.heal();
+  }
+
+  /** The queried broker probes the nodes that would remain. */
+  private static void checkStop(SimulatedCluster cluster) {
+    var query = new OperationsQuery(OperationsQuery.Kind.STOP_CHECK, new TreeSet<>(List.of(3)));
+    var resource =
+        new DescribeConfigsRequestData.DescribeConfigsResource()
+            .setResourceType(OperationsQuery.RESOURCE_TYPE.id())
+            .setResourceName(query.formatName());
+    var request = new DescribeConfigsRequestData().setResources(List.of(resource));
+    cluster
+        .createClient(Duration.ofSeconds(10))
+        .sendRequest(1, request, 4, DescribeConfigsResponseData.class, _ -> {});
+    cluster.getSimulator().runFor(Duration.ofSeconds(2));
+  }
+
+  /** Two of the three leaders are remote from the coordinator. */
+  private static void runTransactions(SimulatedCluster cluster) {
+    var requests =
+        new TransactionRequests(
+            cluster.createClient(Duration.ofSeconds(10)), "id", /* usesVersion2= */ true);
+    int coordinatorId = cluster.getCoordinatorId("id");
+    for (int leaderId = 1; leaderId <= 3; leaderId++) {
+      TopicPartition partition =
+          cluster.createPartition("t" + leaderId, List.of(leaderId, leaderId % 3 + 1));
+      List<ProducerIdentity> producers = new ArrayList<>();
+      requests.initProducer(
+          coordinatorId,
+          ProducerIdentity.NONE,
+          60_000,
+          outcome -> {
+            if (outcome.error() == Errors.NONE) {
+              producers.add(outcome.getResult());
+            }
+          });
+      cluster.getSimulator().runFor(Duration.ofMillis(300));
+      for (ProducerIdentity producer : producers) {
+        requests.produceValue(leaderId, producer, partition, 0, "value", _ -> {});
+        cluster.getSimulator().runFor(Duration.ofMillis(300));
+        requests.endTransaction(coordinatorId, producer, true, _ -> {});
+        cluster.getSimulator().runFor(Duration.ofMillis(300));
+      }
+    }
   }
 
   private static void runFailovers(SimulatedCluster cluster, TopicPartition partition) {

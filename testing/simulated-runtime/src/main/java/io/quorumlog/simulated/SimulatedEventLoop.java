@@ -1,11 +1,11 @@
 package io.quorumlog.simulated;
 
-import io.quorumlog.runtime.LoopLoad;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.LoopLoad;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.runtime.Timer;

@@ -269,7 +269,9 @@ public final class SimulatedMachine {
     return delayNanos;
   }
 
-  /** Sets the mean wait for a core that event loops report. The default is a saturated machine's. */
+  /**
+   * Sets the mean wait for a core that event loops report. The default is a saturated machine's.
+   */
   public void setCoreWait(Duration wait) {
     coreWaitNanos = wait.toNanos();
   }

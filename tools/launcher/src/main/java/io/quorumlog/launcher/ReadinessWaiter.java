@@ -1,8 +1,8 @@
 package io.quorumlog.launcher;
 
-import io.quorumlog.node.NodeRole;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,8 +33,12 @@ final class ReadinessWaiter {
   void waitUntilAnswering(int nodeId, Duration timeout) throws IOException, InterruptedException {
     waitForNodes(
         List.of(directory.readManifest().getNode(nodeId)),
-        // A controller's HTTP listener may be out of reach, and the voter change waits for it anyway.
-        node -> node.role() == NodeRole.CONTROLLER ? NodeProbe.isAnswering(node) : NodeProbe.isAnswering(directory, node),
+        // A controller's HTTP listener may be out of reach, and the voter change waits for it
+        // anyway.
+        node ->
+            node.role() == NodeRole.CONTROLLER
+                ? NodeProbe.isAnswering(node)
+                : NodeProbe.isAnswering(directory, node),
         timeout);
   }
 

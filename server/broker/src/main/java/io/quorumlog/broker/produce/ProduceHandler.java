@@ -53,7 +53,6 @@ public final class ProduceHandler {
    */
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
 
-
   /** What appending a batch costs in units of {@link SliceScheduler}. */
   private static final int BATCH_UNITS = 4;
 

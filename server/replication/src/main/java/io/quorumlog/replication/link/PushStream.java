@@ -156,7 +156,9 @@ public final class PushStream {
     int previousEntryCount = unackedEntries.size();
     // A buffer that grows entry by entry is copied each time.
     output.ensureWritable(
-        (int) Math.min(environment.config().chunkBytes(), (long) readySessions.size() * meanEntryBytes));
+        (int)
+            Math.min(
+                environment.config().chunkBytes(), (long) readySessions.size() * meanEntryBytes));
     while (!readySessions.isEmpty()
         && output.writerIndex() - startIndex < environment.config().chunkBytes()) {
       readySessions.remove().writeLiveEntry(output, environment.config().chunkBytes());

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.manager;
 
-import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -10,6 +9,7 @@ import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.ClockRange;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;

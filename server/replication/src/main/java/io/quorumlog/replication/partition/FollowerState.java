@@ -1,6 +1,5 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.metadata.PartitionState;
@@ -9,6 +8,7 @@ import io.quorumlog.replication.link.AppendEntry;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.ReceiveSession;
+import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import org.jspecify.annotations.Nullable;
@@ -249,7 +249,9 @@ final class FollowerState implements ReceiveSession {
       return;
     }
     if (entry.batches.isReadable()) {
-      services.scheduler().recordAppend(BatchHeader.getBatchSizeBytes(entry.batches, entry.batches.readerIndex()));
+      services
+          .scheduler()
+          .recordAppend(BatchHeader.getBatchSizeBytes(entry.batches, entry.batches.readerIndex()));
       log.appendBatches(entry.batches);
     }
     if (log.getEndOffset() >= caughtUpOffset) {

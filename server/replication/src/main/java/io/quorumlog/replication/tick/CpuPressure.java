@@ -16,7 +16,9 @@ final class CpuPressure {
   private static final double HIGH_UTILIZATION = 0.45;
   private static final double LOW_UTILIZATION = 0.28;
 
-  /** A write waits for about eight wake-ups here, as many at its clients, and for half an interval. */
+  /**
+   * A write waits for about eight wake-ups here, as many at its clients, and for half an interval.
+   */
   private static final int INTERVAL_TO_CORE_WAIT_RATIO = 32;
 
   private final long nominalNanos;
@@ -48,7 +50,8 @@ final class CpuPressure {
       sampleStart = loadSampler.get();
     } else if (nowNanos - sampleStart.elapsedNanos() >= SAMPLE_NANOS) {
       LoopLoad sampleEnd = loadSampler.get();
-      intervalNanos = computeInterval(sampleEnd.subtract(sampleStart), maxNanos, meanAckLatencyNanos);
+      intervalNanos =
+          computeInterval(sampleEnd.subtract(sampleStart), maxNanos, meanAckLatencyNanos);
       sampleStart = sampleEnd;
     }
   }

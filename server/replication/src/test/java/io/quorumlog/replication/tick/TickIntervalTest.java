@@ -1,12 +1,12 @@
 package io.quorumlog.replication.tick;
 
-import org.junit.jupiter.api.Test;
-import io.quorumlog.runtime.LoopLoad;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.replication.ReplicationConfig;
+import io.quorumlog.runtime.LoopLoad;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,7 +70,13 @@ class TickIntervalTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.2, 10, 1, 0", "0.4, 10, 1, 16", "0.9, 10, 1, 16", "0.2, 100, 1, 4", "0.2, 10, 7, 8"})
+  @CsvSource({
+    "0.2, 10, 1, 0",
+    "0.4, 10, 1, 16",
+    "0.9, 10, 1, 16",
+    "0.2, 100, 1, 4",
+    "0.2, 10, 7, 8"
+  })
   void shrinksOnlyWithoutPressure(
       double utilization, long coreWaitMicros, long ackLatencyMillis, long expectedMillis) {
     TickInterval interval = createInterval();

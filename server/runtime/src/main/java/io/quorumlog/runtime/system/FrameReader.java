@@ -1,13 +1,13 @@
 package io.quorumlog.runtime.system;
 
-import io.netty.util.ReferenceCountUtil;
-import java.util.function.ToIntFunction;
-import java.util.ArrayDeque;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.ReferenceCountUtil;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.runtime.ConnectionHandler;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package io.quorumlog.runtime.system;
 
 import io.quorumlog.runtime.LoopLoad;
-import java.util.regex.Pattern;
-import java.util.Iterator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A thread's state in procfs. {@link Thread.State#RUNNABLE} also covers a blocked system call. */

@@ -1,13 +1,12 @@
 package io.quorumlog.runtime.system;
 
-import io.netty.util.concurrent.ScheduledFuture;
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,6 +44,7 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
 
   private volatile boolean readRequested = true;
   private volatile boolean readQueueFull;
+
   /** Confined to the socket's loop. */
   private @Nullable ScheduledFuture<?> assemblyTimer;
 
@@ -221,7 +221,9 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
     }
     cancelAssemblyTimer();
     assemblyTimer =
-        channel.eventLoop().schedule(assembler::flushFrame, ASSEMBLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        channel
+            .eventLoop()
+            .schedule(assembler::flushFrame, ASSEMBLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     return channel.alloc().directBuffer(sizeBytes);
   }
 

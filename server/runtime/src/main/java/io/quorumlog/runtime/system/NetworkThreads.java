@@ -1,7 +1,6 @@
 package io.quorumlog.runtime.system;
 
 import io.quorumlog.runtime.LoopLoad;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,11 +1,10 @@
 package io.quorumlog.runtime.system;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.quorumlog.runtime.LoopLoad;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.LoopLoad;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.Timer;
@@ -16,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -87,7 +87,8 @@ final class SystemEventLoop implements EventLoop {
     this.runtime = runtime;
     this.random = random;
     this.availableAssemblyBytes =
-        new AtomicLong(runtime.getMemoryBudget().directBytes() / AssemblyBudget.DIRECT_MEMORY_DIVISOR);
+        new AtomicLong(
+            runtime.getMemoryBudget().directBytes() / AssemblyBudget.DIRECT_MEMORY_DIVISOR);
     this.taskMonitor = new TaskMonitor(name, this::getCpuNanos);
     this.allocator =
         new RecyclingAllocator(

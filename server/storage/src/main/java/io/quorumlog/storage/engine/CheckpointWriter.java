@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.wal.WalBuffer;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
@@ -33,6 +32,7 @@ import io.quorumlog.storage.state.UnreadableRanges;
 import io.quorumlog.storage.wal.FrameReader;
 import io.quorumlog.storage.wal.FrameWriter;
 import io.quorumlog.storage.wal.SyncedFrame;
+import io.quorumlog.storage.wal.WalBuffer;
 import io.quorumlog.storage.wal.WalCursor;
 import io.quorumlog.storage.wal.WalFrame;
 import io.quorumlog.storage.wal.WalScanner;

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.wal.WalBuffer;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -22,6 +21,7 @@ import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.UnreadableFiles;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.wal.SyncedFrame;
+import io.quorumlog.storage.wal.WalBuffer;
 import io.quorumlog.storage.wal.WalCursor;
 import io.quorumlog.storage.wal.WalFrame;
 import io.quorumlog.storage.wal.WriteAheadLog;

@@ -1,15 +1,15 @@
 package io.quorumlog.storage.wal;
 
-import java.util.concurrent.TimeUnit;
-import java.lang.invoke.VarHandle;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.StorageSettings;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The newest bytes of the WAL in off-heap chunks, addressed by WAL position. It is both the write
@@ -160,7 +160,9 @@ public final class WalBuffer {
       chunks.getLast().filledNanos = nowNanos;
     }
     Chunk chunk = isOldestChunkExpired(nowNanos) ? removeOldestChunk() : new Chunk(chunkBytes);
-    if (exceedsBase() && nowNanos - chunks.getFirst().filledNanos >= 2 * BURST_RETENTION_NANOS && isOldestChunkSynced()) {
+    if (exceedsBase()
+        && nowNanos - chunks.getFirst().filledNanos >= 2 * BURST_RETENTION_NANOS
+        && isOldestChunkSynced()) {
       // Returns the memory of a burst to the garbage collector.
       removeOldestChunk();
     }
@@ -175,7 +177,9 @@ public final class WalBuffer {
     return isOldestChunkSynced()
         && (chunks.size() >= maxChunkCount
             || nowNanos - chunks.getFirst().filledNanos
-                >= (exceedsBase() ? Math.min(retentionNanos, BURST_RETENTION_NANOS) : retentionNanos));
+                >= (exceedsBase()
+                    ? Math.min(retentionNanos, BURST_RETENTION_NANOS)
+                    : retentionNanos));
   }
 
   private boolean isOldestChunkSynced() {
