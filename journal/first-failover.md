@@ -38,6 +38,19 @@ A Java producer learns the new leader while a batch is still with the old one, a
 
 Producers with over 1,000 partitions get no hints, and librdkafka backs off in any case.
 
+## Each change left out
+
+`bench -w quarter --with brokers=4,topics=16,controllers=3`, one first kill per run, in rotation on 12 cores of a busy machine. A temporary build had a switch for each change. The nonce and the gap hint were left out
+together, because the first acts at the crash and the second at the return.
+
+| Three runs each | Sockets closed | Writable | Stall | Stall at the return |
+|---|---|---|---|---|
+| All changes | 5, 8, 2 | 124, 106, 111 | 194, 239, 236 | 85, 61, 95 |
+| Without the holder | 34, 29, 28 | 108, 108, 73 | 232, 234, 261 | 90, 71, 79 |
+| Without the nonce and the gap hint | 2, 4, 2 | 202, 62, 111 | 281, 197, 262 | 127, 80, 110 |
+
+Only the holder's effect on the sockets is outside the noise. These runs show no gain in the stall for any single change.
+
 ## What went wrong
 
 With the release in the fencing, a leader that stayed no longer sent a proposal at once. If it failed within the next 50 ms, an election waited for the former member, which `RecoveryProgressTest` found. The review
