@@ -1,5 +1,6 @@
 package io.quorumlog.systemtests;
 
+import org.apache.kafka.common.IsolationLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
@@ -54,9 +55,13 @@ public final class Clients {
 
   /** Returns the values of partition 0 of {@code topic}, from its start to its end. */
   public static List<String> readValues(TemporaryCluster cluster, String topic) throws Exception {
+    return readValues(cluster, topic, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  public static List<String> readValues(TemporaryCluster cluster, String topic, IsolationLevel isolationLevel) throws Exception {
     List<TopicPartition> partitions = List.of(new TopicPartition(topic, 0));
     List<String> values = new ArrayList<>();
-    try (var consumer = createConsumer(cluster, Map.of("auto.offset.reset", "earliest"))) {
+    try (var consumer = createConsumer(cluster, Map.of("auto.offset.reset", "earliest", "isolation.level", isolationLevel.toString()))) {
       consumer.assign(partitions);
       long endOffset = consumer.endOffsets(partitions).get(partitions.getFirst());
       waitUntil(

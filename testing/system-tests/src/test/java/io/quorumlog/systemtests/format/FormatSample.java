@@ -42,6 +42,10 @@ final class FormatSample {
 
   static final TopicPartition ORDERS = new TopicPartition("orders", 0);
   static final TopicPartition RECOVERED = new TopicPartition("recovered", 0);
+
+  /** From level 6 on. The name is also the transactional id, and the id of its group. */
+  static final TopicPartition TRANSFERS = new TopicPartition("transfers", 0);
+
   static final String USER_NAME = "alice";
   static final String PASSWORD = "sample-password";
   static final AclBinding READ_ACL =

@@ -1,8 +1,11 @@
 package io.quorumlog.systemtests.format;
 
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.producer.Producer;
 import static io.quorumlog.systemtests.Clients.waitUntil;
 import static io.quorumlog.systemtests.format.FormatSample.ORDERS;
 import static io.quorumlog.systemtests.format.FormatSample.RECOVERED;
+import static io.quorumlog.systemtests.format.FormatSample.TRANSFERS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.quorumlog.launcher.ClusterConfigurator;
@@ -69,6 +72,7 @@ class FormatSampleGenerator {
       joinAndCommit("consumer", 2);
       createTopic("moving", List.of(1), KEEP_FOREVER);
       produceRecord("moving", "key", "moved");
+      writeCompletedTransactions();
       writeUncommittedRecord();
 
       // What follows is only in the WAL, and after the last checkpoint of the offsets log.
@@ -78,6 +82,7 @@ class FormatSampleGenerator {
       cluster.startStoppedNodes();
       produceOrder(3);
       commitAndDeleteOffsets();
+      writeOpenTransaction();
       startReassignmentToStoppedBroker();
 
       killAllNodes();
@@ -240,6 +245,31 @@ class FormatSampleGenerator {
         consumer.commitSync(Map.of(ORDERS, new OffsetAndMetadata(offset, protocol)));
       }
     }
+  }
+
+  private void writeCompletedTransactions() throws Exception {
+    createTopic(TRANSFERS.topic(), List.of(1, 2), KEEP_FOREVER);
+    try (var producer = Clients.createProducer(cluster, Map.of("transactional.id", TRANSFERS.topic()))) {
+      producer.initTransactions();
+      beginTransfer(producer, "committed", 1);
+      producer.commitTransaction();
+      beginTransfer(producer, "aborted", 2);
+      producer.abortTransaction();
+    }
+  }
+
+  private void writeOpenTransaction() throws Exception {
+    var producer = Clients.createProducer(cluster, Map.of("transactional.id", TRANSFERS.topic()));
+    producer.initTransactions();
+    beginTransfer(producer, "open", 3);
+    producer.close(Duration.ZERO);
+  }
+
+  @SuppressWarnings("removal") // The group has no member whose metadata could be used.
+  private static void beginTransfer(Producer<String, String> producer, String value, long offset) throws Exception {
+    producer.beginTransaction();
+    producer.send(new ProducerRecord<>(TRANSFERS.topic(), value)).get();
+    producer.sendOffsetsToTransaction(Map.of(ORDERS, new OffsetAndMetadata(offset)), new ConsumerGroupMetadata(TRANSFERS.topic()));
   }
 
   /** The group keeps only its offset for {@link FormatSample#ORDERS}. */

@@ -1,8 +1,12 @@
 package io.quorumlog.systemtests.format;
 
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import java.util.ArrayList;
 import static io.quorumlog.systemtests.Clients.readValues;
 import static io.quorumlog.systemtests.Clients.waitUntil;
 import static io.quorumlog.systemtests.format.FormatSample.ORDERS;
+import static io.quorumlog.systemtests.format.FormatSample.TRANSFERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
@@ -99,14 +103,16 @@ class StoredFormatTest {
       assertThat(runDump(cluster, 9001, "metadata-log"))
           .contains("SetRecoveryStates", "SetWalPositions", "PinTopic");
 
-      checkSample(
-          cluster,
-          List.of("orders", "prices", "moving", "pending", "recovered"),
+      boolean hasTransactions = expectedLevel >= 6;
+      var topicNames = new ArrayList<>(List.of("orders", "prices", "moving", "pending", "recovered"));
+      if (hasTransactions) { topicNames.add(TRANSFERS.topic()); }
+      checkSample(cluster, topicNames,
           expectedLevel,
           /* raisesLevel= */ archiveName.equals(
               "format-0.%d.zip".formatted(FeatureLevels.LATEST - 1)));
       assertThat(readValues(cluster, FormatSample.RECOVERED.topic()))
           .containsExactly("shared", "elected");
+      if (hasTransactions) { checkTransactions(cluster); }
       checkLogin(cluster);
     }
   }
@@ -151,6 +157,10 @@ class StoredFormatTest {
     checkFiles(cluster);
     long producerId = readProducerId(cluster);
     cluster.startStoppedNodes();
+    if (expectedLevel >= FeatureLevels.RECORDS_HANDOVERS) {
+      // The sample's brokers were killed, and now start at other addresses.
+      Commands.runQuorumlog("confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 1, 2).getSuccessfulOutput();
+    }
 
     try (Admin admin = Clients.createAdmin(cluster)) {
       checkRecords(cluster, admin, producerId);
@@ -227,6 +237,20 @@ class StoredFormatTest {
     assertThat(admin.describeConsumerGroups(List.of("classic", "consumer")).all().get())
         .allSatisfy(
             (groupId, group) -> assertThat(group.type().name()).isEqualToIgnoringCase(groupId));
+  }
+
+  /** The sample has a committed, an aborted and an open transaction, each with an offset. */
+  private static void checkTransactions(TemporaryCluster cluster) throws Exception {
+    try (var producer = Clients.createProducer(cluster, Map.of("transactional.id", TRANSFERS.topic())); Admin admin = Clients.createAdmin(cluster)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(TRANSFERS.topic(), "later")).get();
+      producer.commitTransaction();
+
+      assertThat(readValues(cluster, TRANSFERS.topic())).containsExactly("committed", "aborted", "open", "later");
+      waitUntil("only the committed transfers are read", () -> readValues(cluster, TRANSFERS.topic(), IsolationLevel.READ_COMMITTED).equals(List.of("committed", "later")));
+      assertThat(fetchOffset(admin, TRANSFERS.topic()).offset()).isEqualTo(1);
+    }
   }
 
   private static void checkLogin(TemporaryCluster cluster) throws Exception {
