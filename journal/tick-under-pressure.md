@@ -1,0 +1,35 @@
+# A tick only under pressure
+
+## Problem
+
+The append rate alone selected the tick, so every write on a busy broker waited 8 or 16 ms however idle its machine was. A default batch of 16 KiB
+counted as small, so its producer passed one read of 32 KiB per tick. After a failover, each of a producer's five retries waited for a tick too.
+
+## Design
+
+`CpuPressure` proposes an interval every 250 ms, and the append rate only limits it, because a tick that gathers nothing saves nothing.
+
+| Signal | Why |
+|---|---|
+| The loop's elapsed time in callbacks | Unlike CPU time, it includes preemptions and the hypervisor's steal |
+| Its mean wait for a core, from `schedstat` | The machine can be saturated while this loop is a third busy. The total wait would grow with the wake-ups of an idle machine |
+| The peers' acknowledgement latency | A broker with spare cores must not flood a follower that has none |
+
+A batch of 8 KiB is sent and synced at once. A leader change resets the interval to 0, and the next sample raises it again if need be, so there is no separate suspension.
+Simulated machines report a fixed wait for a core. In the seeds, every third node reports none.
+
+## First thresholds
+
+Up at a utilization of 0.6, down at 0.35, an interval of 16 times the wait, and network threads from 0.5. Commit ba883d8d's thresholds, with
+[the changes for large batches](large-batches.md), alternated with 6260601d on 32 AMD EPYC cores shared with the clients. Each cell has three runs of 5 or 6 s after a warm-up of 12 or 18 s.
+
+| Load | Build | Produce p50, ms | p99 | End-to-end p50 | Brokers' cores |
+|---|---|---|---|---|---|
+| `quarter`, `lingerMs=0` | Before | 9.7, 9.5, 9.5 | 27, 24, 21 | 15.3, 15.3, 15.4 | 1.3, 1.2, 1.2 |
+| | After | 3.0, 2.4, 2.7 | 12, 13, 11 | 2.9, 2.4, 3.3 | 5.7, 5.7, 3.4 |
+| `standard` | Before | 22, 23, 21 | 51, 98, 50 | 31, 31, 29 | 4.8, 4.8, 4.5 |
+| | After | 17, 16, 19 | 79, 73, 128 | 16, 15, 18 | 8.8, 9.3, 8.6 |
+
+**Wrong guess: that network threads could start at half a core.** Without a tick, small requests reach that, and the hand-offs cost 2.7 cores on `quarter`.
+**Wrong guess: that the wait for a core would show a busy machine early.** On `standard`, brokers and clients took 25 of 32 virtual cores, and the p99 got worse.
+The thresholds became 0.45, 0.28, 32 times the wait, and 0.7 for network threads.
