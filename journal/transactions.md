@@ -48,3 +48,11 @@ Applications then ran inside the fault tester's namespaces, while it killed, pau
 | Flink 2.0, `POOLING` | No output: that build lacked DescribeProducers | Exact |
 
 `ExactlyOnceTest` repeats the kills and pauses in CI, without Flink.
+
+`transaction-marker-before-commit` was not caught in about 8 minutes of seeds on a loaded machine. Only the model rejects that rule so far.
+
+## Speed
+
+The first version was [measured beside Kafka](../docs/performance.md#transactions), and nothing has been tuned. Delaying the record of a completion, so that the next transaction's replaces it, was not tried.
+
+A broker crash under 50 transactions per second aborted none, and the slowest took 326 ms. That was one run on a loaded machine, without a comparison.
