@@ -46,6 +46,24 @@ class TransactionAdmissionTest {
     assertThat(getLog().getStableOffset()).isEqualTo(5);
   }
 
+  /** A Java 3.9 producer reuses the sequence of a batch that timed out, after it has aborted. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void acknowledgesNoBatchAsDuplicateOfAnEndedTransaction(int batchCount) {
+    openTransaction(0, 1);
+    for (int sequence = 1; sequence < batchCount; sequence++) {
+      assertThat(startAppend(sequence).waitForResult()).isEqualTo(Errors.NONE);
+    }
+    assertThat(startAppend(batchCount - 1).waitForResult()).isEqualTo(Errors.NONE);
+    writeMarker(PRODUCER_ID, 1, false);
+
+    assertThat(startAppend(0).waitForResult()).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    openTransaction(batchCount, 2);
+    assertThat(startAppend(0).waitForResult()).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(startAppend(batchCount).waitForResult()).isEqualTo(Errors.NONE);
+    assertThat(getLog().getEndOffset()).isEqualTo(batchCount + 2);
+  }
+
   @Test
   void refusesBatchThatItsCoordinatorDoesNotKnow() {
     Pending<Errors> append = startAppend(0);

@@ -391,6 +391,7 @@ public final class LeaderState implements PartitionLeader {
     if (involvesTransaction(batch) && getTransactions().interceptBatch(batch, callback)) {
       return;
     }
+    boolean isTransactional = BatchHeader.isTransactional(batch, batch.readerIndex());
     switch (check) {
       case PartitionLog.SequenceCheck _
           when callback.getNewBatchError() != Errors.NONE && !mayBeDuplicate(check) ->
@@ -402,10 +403,18 @@ public final class LeaderState implements PartitionLeader {
         if (callback.startComparison(batch, original.baseOffset())) {
           return;
         }
+        if (isTransactional
+            && !getTransactions().isInOpenTransaction(batch, original.baseOffset())) {
+          applySequenceCheck(new PartitionLog.SequenceCheck.OutOfOrder(), batch, callback);
+          return;
+        }
         environment.runtime().countEvent("replication.duplicate_batch");
         waitForCommit(
             original.baseOffset(), original.endOffset(), original.maxTimestampMillis(), callback);
       }
+      // Without its offset, the original may belong to a transaction that has ended.
+      case PartitionLog.SequenceCheck.OldDuplicate _ when isTransactional ->
+          applySequenceCheck(new PartitionLog.SequenceCheck.OutOfOrder(), batch, callback);
       case PartitionLog.SequenceCheck.OldDuplicate _ -> {
         // Clients take this as a success without an offset. Java would retry OUT_OF_ORDER for ever.
         environment.runtime().countEvent("replication.old_duplicate_batch");

@@ -111,6 +111,15 @@ final class LeaderTransactions {
     return true;
   }
 
+  /**
+   * Returns whether the original of {@code batch}, at {@code originalOffset}, shares the outcome of
+   * its producer's open transaction. Otherwise the producer has reused its sequence after an abort.
+   */
+  boolean isInOpenTransaction(ByteBuf batch, long originalOffset) {
+    OpenTransaction open = log.findOpenTransaction(getProducerId(batch));
+    return open != null && open.firstOffset() <= originalOffset;
+  }
+
   /** Returns whether {@code marker} is a repeated or delayed one, which must end nothing. */
   boolean isObsolete(TransactionMarker marker) {
     TransactionMarker lastMarker = log.findLastMarker(marker.producerId());
