@@ -7,15 +7,25 @@ package io.quorumlog.runtime;
  * @param busyNanos the elapsed time in its callbacks, which includes preemptions
  * @param coreWaitNanos the time for which its thread was runnable and had no core
  * @param timeSliceCount how often its thread was given a core
+ * @param machineTime the time of all the machine's cores, in the kernel's unit
+ * @param machineIdleTime the part of it in which they were idle
  */
-public record LoopLoad(long elapsedNanos, long busyNanos, long coreWaitNanos, long timeSliceCount) {
+public record LoopLoad(
+    long elapsedNanos,
+    long busyNanos,
+    long coreWaitNanos,
+    long timeSliceCount,
+    long machineTime,
+    long machineIdleTime) {
   /** Returns the load from the sample {@code earlier} to this one. */
   public LoopLoad subtract(LoopLoad earlier) {
     return new LoopLoad(
         elapsedNanos - earlier.elapsedNanos,
         busyNanos - earlier.busyNanos,
         coreWaitNanos - earlier.coreWaitNanos,
-        timeSliceCount - earlier.timeSliceCount);
+        timeSliceCount - earlier.timeSliceCount,
+        machineTime - earlier.machineTime,
+        machineIdleTime - earlier.machineIdleTime);
   }
 
   public double getUtilization() {
@@ -24,5 +34,9 @@ public record LoopLoad(long elapsedNanos, long busyNanos, long coreWaitNanos, lo
 
   public long getMeanCoreWaitNanos() {
     return coreWaitNanos / Math.max(1, timeSliceCount);
+  }
+
+  public double getMachineUtilization() {
+    return (double) (machineTime - machineIdleTime) / Math.max(1, machineTime);
   }
 }

@@ -158,7 +158,7 @@ public final class SimulatedEventLoop implements EventLoop, Network {
   public LoopLoad sampleLoad() {
     long timeSliceCount = getNanos() / 1_000_000;
     return new LoopLoad(
-        getNanos(), 0, timeSliceCount * process.machine.getCoreWaitNanos(), timeSliceCount);
+        getNanos(), 0, timeSliceCount * process.machine.getCoreWaitNanos(), timeSliceCount, 0, 0);
   }
 
   /** Schedules an iteration. Safe to call from the code of any process. */

@@ -21,10 +21,16 @@ final class CpuPressure {
    */
   private static final int INTERVAL_TO_CORE_WAIT_RATIO = 32;
 
+  /** Beyond half of the hardware threads, more work slows the other processes, clients included. */
+  private static final double HIGH_MACHINE_UTILIZATION = 0.5;
+
+  private static final double LOW_MACHINE_UTILIZATION = 0.35;
+
   private final long nominalNanos;
   private final Supplier<LoopLoad> loadSampler;
   private @Nullable LoopLoad sampleStart;
   private long intervalNanos;
+  private boolean isMachineBusy;
 
   CpuPressure(long nominalNanos, Supplier<LoopLoad> loadSampler) {
     this.nominalNanos = nominalNanos;
@@ -35,10 +41,12 @@ final class CpuPressure {
     return intervalNanos;
   }
 
-  /** Sets the interval to 0 for at least one sample. */
+  /** Sets the interval to 0 for at least one sample, unless the machine is busy. */
   void reset() {
-    sampleStart = null;
-    intervalNanos = 0;
+    if (!isMachineBusy) {
+      sampleStart = null;
+      intervalNanos = 0;
+    }
   }
 
   /** Halves the interval, keeps it, or raises it by powers of two up to {@code maxNanos}. */
@@ -57,6 +65,12 @@ final class CpuPressure {
   }
 
   private long computeInterval(LoopLoad load, long maxNanos, double meanAckLatencyNanos) {
+    isMachineBusy =
+        load.getMachineUtilization()
+            > (isMachineBusy ? LOW_MACHINE_UTILIZATION : HIGH_MACHINE_UTILIZATION);
+    if (isMachineBusy) {
+      return maxNanos;
+    }
     long minNanos = Math.max(1, nominalNanos / NOMINAL_TO_MIN_INTERVAL_RATIO);
     long doubledNanos = Math.max(minNanos, 2 * intervalNanos);
     double targetNanos = INTERVAL_TO_CORE_WAIT_RATIO * (double) load.getMeanCoreWaitNanos();

@@ -104,8 +104,8 @@ public final class TickInterval {
   /** Drops the interval, because producers now retry their batches one per round trip. */
   public void handleLeaderChange() {
     pressure.reset();
-    unstretchedNanos = 0;
-    intervalNanos = 0;
+    unstretchedNanos = pressure.getIntervalNanos();
+    intervalNanos = stretch * unstretchedNanos;
   }
 
   /**

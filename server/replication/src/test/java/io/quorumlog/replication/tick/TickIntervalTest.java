@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TickIntervalTest {
   private static final long SATURATED_WAIT_MICROS = 5000;
 
-  private LoopLoad load = new LoopLoad(0, 0, 0, 0);
+  private LoopLoad load = new LoopLoad(0, 0, 0, 0, 0, 0);
+  private int machineIdlePercent = 100;
 
   @ParameterizedTest
   @CsvSource({
@@ -98,6 +99,19 @@ class TickIntervalTest {
     assertThat(interval.getNanos()).isEqualTo(16_000_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"40, 40, 16", "40, 60, 16", "60, 60, 0", "40, 70, 0"})
+  void staysFullThroughLeaderChangeOnBusyMachine(
+      int firstIdlePercent, int lastIdlePercent, long expectedMillis) {
+    TickInterval interval = createInterval();
+    machineIdlePercent = firstIdlePercent;
+    runBusySeconds(interval, 0.1, 10, 1);
+    machineIdlePercent = lastIdlePercent;
+    runBusySeconds(interval, 0.1, 10, 1);
+    interval.handleLeaderChange();
+    assertThat(interval.getNanos()).isEqualTo(expectedMillis * 1_000_000);
+  }
+
   private TickInterval createInterval() {
     return new TickInterval(ReplicationConfig.parseSettings(new Settings(Map.of())), 0, () -> load);
   }
@@ -125,7 +139,9 @@ class TickIntervalTest {
             load.elapsedNanos() + 1_000_000_000,
             load.busyNanos() + (long) (utilization * 1e9),
             load.coreWaitNanos() + 100 * coreWaitMicros * 1000,
-            load.timeSliceCount() + 100);
+            load.timeSliceCount() + 100,
+            load.machineTime() + 100,
+            load.machineIdleTime() + machineIdlePercent);
     interval.adaptToLoad(load.elapsedNanos(), peerCount);
   }
 }

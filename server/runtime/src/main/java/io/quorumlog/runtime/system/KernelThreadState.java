@@ -1,16 +1,17 @@
 package io.quorumlog.runtime.system;
 
 import io.quorumlog.runtime.LoopLoad;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Iterator;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A thread's state in procfs. {@link Thread.State#RUNNABLE} also covers a blocked system call. */
 final class KernelThreadState {
-  private static final Pattern SPACE = Pattern.compile(" ");
+  private static final Pattern SPACE = Pattern.compile(" +");
 
   private volatile @Nullable Path statusFile;
 
@@ -27,18 +28,22 @@ final class KernelThreadState {
     Path file = statusFile;
     try {
       if (file != null) {
-        Iterator<Long> counters =
-            SPACE
-                .splitAsStream(Files.readString(file.resolveSibling("schedstat")).strip())
-                .skip(1)
-                .map(Long::valueOf)
-                .iterator();
-        return new LoopLoad(elapsedNanos, busyNanos, counters.next(), counters.next());
+        // The run time, the wait for a core, and the time slices.
+        long[] thread = readCounters(file.resolveSibling("schedstat"), 0, 3);
+        // User, nice, system, idle, iowait, irq, softirq and steal.
+        long[] machine = readCounters(Path.of("/proc/stat"), 1, 8);
+        return new LoopLoad(
+            elapsedNanos,
+            busyNanos,
+            thread[1],
+            thread[2],
+            LongStream.of(machine).sum(),
+            machine[3] + machine[4]);
       }
     } catch (IOException _) {
       // The kernel keeps no scheduler statistics, or the process has no descriptor left.
     }
-    return new LoopLoad(elapsedNanos, busyNanos, 0, 0);
+    return new LoopLoad(elapsedNanos, busyNanos, 0, 0, 0, 0);
   }
 
   /** Returns whether the thread is known to be running or waiting for a core. */
@@ -48,6 +53,17 @@ final class KernelThreadState {
       return file != null && Files.readString(file).contains("\nState:\tR");
     } catch (IOException _) {
       return false;
+    }
+  }
+
+  private static long[] readCounters(Path file, int firstIndex, int count) throws IOException {
+    try (BufferedReader reader = Files.newBufferedReader(file)) {
+      return SPACE
+          .splitAsStream(reader.readLine())
+          .skip(firstIndex)
+          .limit(count)
+          .mapToLong(Long::parseLong)
+          .toArray();
     }
   }
 }
