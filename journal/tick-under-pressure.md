@@ -33,3 +33,17 @@ Up at a utilization of 0.6, down at 0.35, an interval of 16 times the wait, and 
 **Wrong guess: that network threads could start at half a core.** Without a tick, small requests reach that, and the hand-offs cost 2.7 cores on `quarter`.
 **Wrong guess: that the wait for a core would show a busy machine early.** On `standard`, brokers and clients took 25 of 32 virtual cores, and the p99 got worse.
 The thresholds became 0.45, 0.28, 32 times the wait, and 0.7 for network threads.
+
+## Second thresholds
+
+Commit 0cbdb220 alternated with fe1d4cc6, with warm-ups of 12 and 25 s, and one kill after the step of `standard`. It also has all changes to the failover.
+
+| Load | Build | Produce p50, ms | p99 | Brokers' cores | Writable after the first kill | Producers' stall |
+|---|---|---|---|---|---|---|
+| `quarter`, `lingerMs=0` | fe1d4cc6 | 9.4, 9.3, 9.5 | 20, 18, 20 | 1.1, 1.0, 1.1 | | |
+| | 0cbdb220 | 3.6, 3.2, 3.7 | 13, 14, 17 | 2.0, 2.1, 1.9 | | |
+| `standard` | fe1d4cc6 | 20, 21, 22 | 37, 40, 44 | 3.4, 3.6, 3.8 | 86, 90, 168 | 691, 766, 623 |
+| | 0cbdb220 | 16, 18, 20 | 38, 40, 51 | 7.6, 7.6, 6.5 | 104, 94, 102 | 1,100, 763, 1,312 |
+
+On `standard` the brokers still doubled their CPU time for little, and the stall got worse. Most of it passes before the producers reroute, and their threads are nearly saturated there.
+So a fourth signal was added: once the whole machine is half busy, the interval is the one for the append rate, and a leader change does not reset it.

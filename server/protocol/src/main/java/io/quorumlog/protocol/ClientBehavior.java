@@ -90,6 +90,14 @@ public enum ClientBehavior {
     return this == JAVA || this == LIBRDKAFKA;
   }
 
+  /**
+   * Whether a producer that has added a group to its transaction waits, without a timeout, for that
+   * group's former coordinator once Metadata omits it. Any disconnection ends the wait.
+   */
+  boolean waitsForUnlistedGroupCoordinator() {
+    return this == LIBRDKAFKA;
+  }
+
   /** Whether a producer keeps waiting for responses from a broker that its metadata omits. */
   boolean waitsForUnlistedBroker() {
     return this == JAVA;

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.protocol.ClientRequest.BufferedResponse;
 import io.quorumlog.runtime.Connection;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A response whose turn has come is encoded straight into the transport. Any other is buffered.
  */
 final class ClientConnection implements ConnectionHandler {
+  /** librdkafka looks for another coordinator only after it has waited for a second. */
+  private static final long OFFSET_COMMIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** The bounds on what one client can make the broker hold. */
   record Limits(int maxInFlightRequests, int maxBufferedBytes, int maxRequestFields) {}
@@ -69,6 +72,9 @@ final class ClientConnection implements ConnectionHandler {
 
   /** Set if the client has disconnected while requests were waiting, here or in the transport. */
   private @Nullable Timer drainTimer;
+
+  /** Runs from an AddOffsetsToTxn request until EndTxn. */
+  private @Nullable Timer offsetCommitTimer;
 
   private boolean transportClosed;
 
@@ -426,6 +432,7 @@ final class ClientConnection implements ConnectionHandler {
       inFlightRequests.forEach(ClientRequest::discardResponse);
       inFlightRequests.clear();
       order.discardFrames();
+      cancelOffsetCommitTimer();
       if (drainTimer != null) {
         drainTimer.cancel();
       }
@@ -445,6 +452,7 @@ final class ClientConnection implements ConnectionHandler {
 
   private void runHandler(RequestDecoder.DecodedRequest decoded, ClientRequest request) {
     server.getLoop().setTaskName(decoded.header().apiKey().name());
+    updateOffsetCommitTimer(decoded.body().apiKey());
     if (!release.recordRequest(decoded.header(), decoded.body())) {
       request.isUnrepeatable = true;
       if (unrepeatableCount++ == 0 && !transport.forbidReset()) {
@@ -576,6 +584,47 @@ final class ClientConnection implements ConnectionHandler {
     if (isOpen() && hasCapacity != readEnabled) {
       readEnabled = hasCapacity;
       transport.setReadEnabled(hasCapacity);
+    }
+  }
+
+  private void updateOffsetCommitTimer(short apiKeyId) {
+    if (apiKeyId == ApiKeys.END_TXN.id) {
+      cancelOffsetCommitTimer();
+    } else if (apiKeyId == ApiKeys.ADD_OFFSETS_TO_TXN.id
+        && profile.getBehavior().waitsForUnlistedGroupCoordinator()) {
+      cancelOffsetCommitTimer();
+      startOffsetCommitTimer();
+    }
+  }
+
+  /** Closes the connection unless EndTxn follows the response in time. */
+  private void startOffsetCommitTimer() {
+    offsetCommitTimer =
+        server
+            .getLoop()
+            .schedule(
+                Timing.RETRY_BACKOFF_NANOS,
+                () -> {
+                  if (inFlightRequests.isEmpty()) {
+                    offsetCommitTimer =
+                        server
+                            .getLoop()
+                            .schedule(
+                                OFFSET_COMMIT_TIMEOUT_NANOS,
+                                () ->
+                                    abortConnection(
+                                        "protocol.offset_commit_timeout",
+                                        "its transaction may wait for a former group coordinator"));
+                  } else {
+                    startOffsetCommitTimer();
+                  }
+                });
+  }
+
+  private void cancelOffsetCommitTimer() {
+    if (offsetCommitTimer != null) {
+      offsetCommitTimer.cancel();
+      offsetCommitTimer = null;
     }
   }
 }
