@@ -119,6 +119,31 @@ class CatchUpTest {
   }
 
   @Test
+  void copiesPartitionWithFewestInSyncReplicasFirst() {
+    TestCluster large =
+        new TestCluster(4, 4, Map.of("replica.chunk.bytes", "400", "replica.window.bytes", "16384"));
+    PartitionId wide = large.createPartition(1, 2, 3, 4);
+    PartitionId narrow = large.createPartition(1, 2, 4);
+    large.crashAndFence(4);
+    int batchCount = 500;
+    for (int value = 0; value < batchCount; value++) {
+      large.startAppend(1, wide, value);
+      large.startAppend(1, narrow, value).waitForResult();
+    }
+
+    large.restartBroker(4);
+    large.simulator.waitUntil(
+        "the replicas are open",
+        () -> large.getBroker(4).replicas().getReplica(narrow) != null);
+    large.simulator.waitUntil(
+        "the narrow partition is copied",
+        () -> large.getBroker(4).getLog(narrow).getEndOffset() == batchCount);
+
+    assertThat(large.getBroker(4).getLog(wide).getEndOffset()).isLessThan(batchCount / 2);
+    large.waitForIsr(wide, 1, 2, 3, 4);
+  }
+
+  @Test
   void catchesUpAlthoughDeletionsOvertakeTheFollower() {
     TestCluster smallWindow =
         new TestCluster(4, 3, Map.of("replica.chunk.bytes", "100", "replica.window.bytes", "8192"));

@@ -1,5 +1,7 @@
 package io.quorumlog.replication.catchup;
 
+import java.util.Objects;
+import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.MessageLevels;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the backlogs of one peer's sessions over a connection of their own, in rotation and without
- * waiting for each chunk's acknowledgement. Sessions that block writes go first. Each frame after
+ * waiting for each chunk's acknowledgement. Sessions that block writes go first, and then those of the partitions with the fewest in-sync replicas. Each frame after
  * the {@link Hello} is one {@link AppendEntry}.
  */
 final class CatchUpSender implements ConnectionHandler {
@@ -35,8 +37,10 @@ final class CatchUpSender implements ConnectionHandler {
   private final Peer peer;
   private final CatchUpThrottle throttle;
   private final CatchUpWindow window;
-  private final ArrayDeque<CatchUpSession> blockingSessions = new ArrayDeque<>();
-  private final ArrayDeque<CatchUpSession> readySessions = new ArrayDeque<>();
+
+  /** The index is the size of the ISR, or 0 for the sessions that block writes. */
+  private final List<ArrayDeque<CatchUpSession>> readyQueues = new ArrayList<>();
+
   private final ArrayDeque<CatchUpSession> throttledSessions = new ArrayDeque<>();
   private final ArrayDeque<SentChunk> unackedChunks = new ArrayDeque<>();
   private @Nullable Connection connection;
@@ -50,10 +54,10 @@ final class CatchUpSender implements ConnectionHandler {
   private long maxReadingBytes = 1;
   private long lastProgressNanos;
 
-  CatchUpSender(ReplicationEnvironment environment, Peer peer, CatchUpThrottle throttle) {
+  CatchUpSender(ReplicationEnvironment environment, Peer peer, CatchUpPace pace, CatchUpThrottle throttle) {
     this.environment = environment;
     this.peer = peer;
-    this.window = new CatchUpWindow(environment, throttle::invalidateShares);
+    this.window = new CatchUpWindow(environment, pace, throttle::invalidateShares);
     this.throttle = throttle;
   }
 
@@ -125,11 +129,25 @@ final class CatchUpSender implements ConnectionHandler {
   }
 
   private ArrayDeque<CatchUpSession> selectQueue(CatchUpSession session) {
-    return session.isBlockingWrites() ? blockingSessions : readySessions;
+    int index =
+        session.isBlockingWrites() ? 0 : Integer.bitCount(session.getPartitionState().isrMask());
+    while (readyQueues.size() <= index) {
+      readyQueues.add(new ArrayDeque<>());
+    }
+    return readyQueues.get(index);
+  }
+
+  private @Nullable ArrayDeque<CatchUpSession> findReadyQueue() {
+    for (ArrayDeque<CatchUpSession> queue : readyQueues) {
+      if (!queue.isEmpty()) {
+        return queue;
+      }
+    }
+    return null;
   }
 
   private boolean hasReadySessions() {
-    return !blockingSessions.isEmpty() || !readySessions.isEmpty();
+    return findReadyQueue() != null;
   }
 
   private void abortUnackedChunks() {
@@ -148,7 +166,7 @@ final class CatchUpSender implements ConnectionHandler {
         && readCount + unackedChunks.size() < MAX_UNACKED_CHUNK_COUNT
         && unackedBytes < window.getSizeBytes()) {
       CatchUpSession session =
-          (blockingSessions.isEmpty() ? readySessions : blockingSessions).remove();
+          Objects.requireNonNull(findReadyQueue()).remove();
       if (session.isCatchingUp() && !restartIfOvertaken(session)) {
         readChunk(session);
       }

@@ -18,6 +18,7 @@ public final class CatchUpService {
   private final ReplicationEnvironment environment;
   private final FlushScheduler scheduler;
   private final Peers peers;
+  private final CatchUpPace pace = new CatchUpPace();
   private final Map<PeerLink, Channel> channelsByLink = new LinkedHashMap<>();
 
   public CatchUpService(ReplicationEnvironment environment, FlushScheduler scheduler, Peers peers) {
@@ -29,6 +30,13 @@ public final class CatchUpService {
   /** Sends the backlog of {@code session}, which belongs to {@code link}. */
   public void enqueueSession(PeerLink link, CatchUpSession session) {
     getChannel(link).sender.enqueueSession(session);
+  }
+
+  /** Called once per monitor interval. */
+  public void adaptPace() {
+    pace.addSample(
+        peers.drainPeakLiveLatencyNanos(),
+        channelsByLink.values().stream().anyMatch(channel -> channel.sender.hasBacklog()));
   }
 
   /** Returns the handler of a catch-up connection that a peer has opened. */
@@ -72,7 +80,8 @@ public final class CatchUpService {
           new CatchUpSender(
               environment,
               peer,
-              new CatchUpThrottle(environment, peer.getBrokerId(), this::countOtherReceivers));
+              pace,
+              new CatchUpThrottle(environment, peer.getBrokerId(), pace, this::countOtherReceivers));
     }
 
     @Override

@@ -25,13 +25,22 @@ import java.util.function.IntSupplier;
 final class CatchUpThrottle {
   private static final int MIN_CHUNK_BYTES = 1024;
 
+  /** What a broker sends, and receives, for added replicas at the lowest {@link CatchUpPace}. */
+  private static final double MIN_REASSIGNMENT_BYTES_PER_SECOND = 50 << 20;
+
   private final ReplicationEnvironment environment;
+  private final CatchUpPace pace;
   private final int followerId;
   private final IntSupplier otherReceiverCount;
   private final Budget leaderBudget = new Budget();
   private final Budget followerBudget = new Budget();
   private final Budget reassignmentBudget = new Budget();
   private boolean areSharesCurrent;
+
+  /** This pair's shares of {@link #MIN_REASSIGNMENT_BYTES_PER_SECOND} and of the settings. */
+  private double minReassignmentRate;
+
+  private double maxReassignmentRate;
 
   /** A token bucket that may go into debt, because a batch cannot be split. */
   private final class Budget {
@@ -64,7 +73,8 @@ final class CatchUpThrottle {
    * {@code otherReceiverCount} counts the other peers to which this broker is sending a backlog.
    */
   CatchUpThrottle(
-      ReplicationEnvironment environment, int followerId, IntSupplier otherReceiverCount) {
+      ReplicationEnvironment environment, int followerId, CatchUpPace pace, IntSupplier otherReceiverCount) {
+    this.pace = pace;
     this.otherReceiverCount = otherReceiverCount;
     this.environment = environment;
     this.followerId = followerId;
@@ -135,7 +145,9 @@ final class CatchUpThrottle {
     if (throttlesFollower && followerBudget.isLimited()) {
       budgets.add(followerBudget);
     }
-    if (budgets.isEmpty() && isAdded && reassignmentBudget.isLimited()) {
+    if (budgets.isEmpty() && isAdded) {
+      reassignmentBudget.bytesPerSecond =
+          Math.min(maxReassignmentRate, pace.getFactor() * minReassignmentRate);
       budgets.add(reassignmentBudget);
     }
     return budgets;
@@ -152,7 +164,8 @@ final class CatchUpThrottle {
         getRate(environment.brokerId(), BrokerConfigs.LEADER_THROTTLED_RATE) / receiverCount;
     followerBudget.bytesPerSecond =
         getRate(followerId, BrokerConfigs.FOLLOWER_THROTTLED_RATE) / senderCount;
-    reassignmentBudget.bytesPerSecond =
+    minReassignmentRate = MIN_REASSIGNMENT_BYTES_PER_SECOND / Math.max(receiverCount, senderCount);
+    maxReassignmentRate =
         Math.min(
             getRate(environment.brokerId(), BrokerConfigs.REASSIGNMENT_RATE) / receiverCount,
             getRate(followerId, BrokerConfigs.REASSIGNMENT_RATE) / senderCount);

@@ -5,12 +5,13 @@ import io.quorumlog.runtime.PauseAwareClock;
 
 /**
  * The limit on the unacknowledged catch-up bytes to one peer. A small window keeps the follower's
- * syncs, which live traffic shares, short. It doubles only while the backlogs together are sent at
+ * syncs, which live traffic shares, short, so it follows the {@link CatchUpPace}. Its minimum doubles while the backlogs together are sent at
  * less than twice the rate at which they grow. One partition's rate is not used, because it shares
  * the window with all others.
  */
 final class CatchUpWindow {
   private final ReplicationEnvironment environment;
+  private final CatchUpPace pace;
   private final Runnable onSampleStart;
   private long sizeBytes;
   private long overtakenNanos = PauseAwareClock.NEVER;
@@ -19,20 +20,25 @@ final class CatchUpWindow {
   private double sampledGrowthBytes;
 
   /** {@code onSampleStart} runs when a backlog appears, and periodically while it is sent. */
-  CatchUpWindow(ReplicationEnvironment environment, Runnable onSampleStart) {
+  CatchUpWindow(ReplicationEnvironment environment, CatchUpPace pace, Runnable onSampleStart) {
+    this.pace = pace;
     this.onSampleStart = onSampleStart;
     this.environment = environment;
   }
 
   long getSizeBytes() {
-    return sizeBytes;
+    return Math.max(sizeBytes, (long) (pace.getFactor() * getInitialBytes()));
+  }
+
+  private int getInitialBytes() {
+    return Math.max(1, environment.config().windowBytes() / 16);
   }
 
   /** Called when a backlog appears while there is no other. */
   void handleCatchUpStart() {
     if (overtakenNanos == PauseAwareClock.NEVER
         || environment.clock().hasElapsed(overtakenNanos, environment.config().maxLagNanos())) {
-      sizeBytes = Math.max(1, environment.config().windowBytes() / 16);
+      sizeBytes = getInitialBytes();
     }
     startSample();
   }

@@ -111,6 +111,11 @@ public final class Peer {
   }
 
   /** Records the time from the sending of a frame until its acknowledgement. */
+  /** Records the delay of an acknowledgement that writes have waited for. */
+  void recordLiveLatency(long latencyNanos) {
+    peers.recordLiveLatency(latencyNanos);
+  }
+
   void recordAckLatency(long latencyNanos) {
     if (warmup == null) {
       meanAckLatencyNanos += (latencyNanos - meanAckLatencyNanos) / ACK_SAMPLE_COUNT;

@@ -131,6 +131,7 @@ public final class PeerLink {
     // Writes do not wait for a cold or slow peer, so it must not stretch the tick.
     if (!peer.isWarmingUp() && !peer.isSlow()) {
       scheduler.recordAckLatency(latencyNanos);
+      peer.recordLiveLatency(latencyNanos);
     }
   }
 

@@ -33,6 +33,7 @@ public final class Peers {
   private long medianDelayNanos;
   private long lastSessionId;
   private boolean stopping;
+  private long peakLiveLatencyNanos;
 
   public Peers(
       ReplicationEnvironment environment,
@@ -134,6 +135,17 @@ public final class Peers {
 
   public int getPeerCount() {
     return peersById.size();
+  }
+
+  void recordLiveLatency(long latencyNanos) {
+    peakLiveLatencyNanos = Math.max(peakLiveLatencyNanos, latencyNanos);
+  }
+
+  /** Returns the slowest acknowledgement that writes have waited for since the last call, or 0. */
+  public long drainPeakLiveLatencyNanos() {
+    long latencyNanos = peakLiveLatencyNanos;
+    peakLiveLatencyNanos = 0;
+    return latencyNanos;
   }
 
   public void checkPeers() {

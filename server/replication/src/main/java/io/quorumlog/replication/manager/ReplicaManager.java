@@ -288,6 +288,7 @@ public final class ReplicaManager implements Replicas {
     retentionClock.handleMonitorRun();
     compactionSweep.handleMonitorRun();
     services.tickInterval().adaptToLoad(environment.loop().getNanos(), peers.getPeerCount());
+    services.catchUp().adaptPace();
     peers.checkPeers();
     fencingDialer.handleMonitorRun();
 
