@@ -49,3 +49,9 @@ the other two. Cells count the clients that recovered within the 7 s observed, w
 | Slow Java producers without idempotence | 6 of 6, 0.75 | 0 of 6, by design |
 | Java consumers of both group protocols | 12 of 12, 0.76 | 12 of 12, 0.97 |
 | kcat consumers | 4 of 4, 0.68 | 3 of 4, 1.12 |
+| librdkafka 2.14 producers with idempotence | 8 of 8, 0.99 | 8 of 8, 1.37 |
+| The same without it | 8 of 8, 1.01 | 0 of 8, by design |
+| librdkafka 2.0 producers with idempotence | 4 of 4 | 0 of 4: it keeps an omitted broker |
+| The same without it | 1 of 4 | 0 of 4 |
+
+The last four rows are from later runs on a busier machine. A producer without idempotence stays if the freeze catches one of its batches between append and response, which depends on its rate.
