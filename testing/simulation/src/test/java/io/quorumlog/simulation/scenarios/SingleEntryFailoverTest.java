@@ -1,0 +1,81 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.metadata.PartitionState;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A fencing releases the fenced replica only if the others have outlived it (spec/release.pml). */
+class SingleEntryFailoverTest {
+  private final Scenario scenario = new Scenario();
+
+  @BeforeEach
+  void produceFirstValue() {
+    scenario.produceValues("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesFailedLeaderInTheEntryThatFencesIt(boolean losesPower) {
+    if (losesPower) {
+      scenario.getMachine(1).losePower();
+    } else {
+      scenario.getMachine(1).crash();
+    }
+
+    PartitionState state = waitForFencedState();
+
+    assertThat(state.selectReplicas(state.isrMask())).containsExactly(2, 3);
+    assertThat(state.elrMask()).isZero();
+    assertThat(state.selectReplicas(state.getFormerMemberMask())).containsExactly(1);
+    scenario.produceValues("b");
+    scenario.startStoppedNodes();
+    scenario.assertReplicasHold("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void keepsCrashedLeaderInElrIfOneMemberFellSilentWithIt(int silentId) {
+    scenario.getMachine(silentId).losePower();
+    scenario.getMachine(1).crash();
+
+    PartitionState state = waitForFencedState();
+
+    assertThat(state.selectReplicas(state.elrMask())).contains(1);
+  }
+
+  @Test
+  void letsFirstFencedReplicaLeadAloneAfterAllHaveFailedTogether() {
+    List.of(2, 3).forEach(brokerId -> scenario.getMachine(brokerId).losePower());
+    scenario.getMachine(1).crash();
+    scenario.cluster.waitUntil("the ISR is empty", () -> scenario.getState().isrMask() == 0);
+
+    scenario.startBrokers(1);
+
+    assertThat(scenario.waitForLeader()).isEqualTo(1);
+  }
+
+  @Test
+  void ignoresEchoesFromBeforeTheLeaderMadeContactAgain() {
+    scenario
+        .getControllerMachines()
+        .forEach(controller -> scenario.network.resetConnections(controller, scenario.getMachine(1)));
+    scenario.simulator.runFor(Duration.ofMillis(1500));
+    List.of(2, 3).forEach(brokerId -> scenario.getMachine(brokerId).losePower());
+    scenario.getMachine(1).crash();
+
+    PartitionState state = waitForFencedState();
+
+    assertThat(state.selectReplicas(state.elrMask())).contains(1);
+  }
+
+  private PartitionState waitForFencedState() {
+    scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
+    return scenario.getState();
+  }
+}
