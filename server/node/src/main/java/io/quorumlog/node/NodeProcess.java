@@ -4,6 +4,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.node.config.ConfigReport;
 import io.quorumlog.node.config.NodeConfigFiles;
 import io.quorumlog.node.logging.LoggingConfigurator;
+import io.quorumlog.runtime.system.AddressSpaceHolder;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -58,6 +59,7 @@ final class NodeProcess {
             configFile);
     RunningNode node = RunningNode.start(role, settings);
     onStarted.accept(node);
+    AddressSpaceHolder.startHolder();
     ClassPreloader.preloadClasses(role);
     reloader.watchFiles(node);
   }

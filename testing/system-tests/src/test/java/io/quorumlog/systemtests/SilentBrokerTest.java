@@ -116,7 +116,7 @@ class SilentBrokerTest {
   @Test
   void leavesNoProcessBehindKilledBroker() throws Exception {
     List<ProcessHandle> helpers = listVictimChildren();
-    assertThat(helpers).isNotEmpty();
+    assertThat(helpers).as("the watchdog and the address space holder").hasSize(2);
 
     cluster.killNode(VICTIM_ID);
 
