@@ -74,6 +74,12 @@ final class HeartbeatLink implements ConnectionHandler {
     connection.sendMessage(LivenessMessage.CODEC, heartbeat);
   }
 
+  void sendEcho(long nonce) {
+    if (connection != null) {
+      connection.sendMessage(LivenessMessage.CODEC, new LivenessMessage.Echo(nonce));
+    }
+  }
+
   /** Returns whether the controller expects the next heartbeat before {@code deadlineNanos}. */
   boolean isDueBefore(long deadlineNanos) {
     return dueNanos < deadlineNanos;

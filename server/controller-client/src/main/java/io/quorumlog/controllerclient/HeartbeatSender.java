@@ -252,6 +252,9 @@ final class HeartbeatSender {
     if (status != null && !status.silentBrokerIds().isEmpty()) {
       silenceListener.accept(status.silentBrokerIds());
     }
+    if (status != null && status.nonce() != 0 && !stalls.isStalled(loop.getNanos())) {
+      link.sendEcho(status.nonce());
+    }
     if (status != null && status.requestsHeartbeat()) {
       link.sendHeartbeat(createHeartbeat(/* isSparse= */ false));
     }

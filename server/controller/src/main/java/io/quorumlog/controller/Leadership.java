@@ -184,6 +184,7 @@ final class Leadership {
                 ? SUSPECT_LEADER_COUNT
                 : context.tracker().getLeaderCount(brokerId);
     BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);
+    transitions.setSurvivors(decision.survivorIdsByFailedId());
 
     for (FencingDecision.Failure failure : decision.failures()) {
       BrokerRegistration broker =

@@ -16,6 +16,7 @@ import java.util.List;
  * @param isSoleVoter whether the sender's log names no other voter
  * @param silentBrokerIds fenced brokers whose connections have stayed open. The active controller
  *     reports each once.
+ * @param nonce if it is not 0, the broker answers with a {@link LivenessMessage.Echo}
  */
 public record ControllerStatus(
     int leaderEpoch,
@@ -25,7 +26,8 @@ public record ControllerStatus(
     long heartbeatSendNanos,
     long wallClockMillis,
     boolean isSoleVoter,
-    List<Integer> silentBrokerIds) {
+    List<Integer> silentBrokerIds,
+    long nonce) {
   public static final WireCodec<ControllerStatus> CODEC = WireCodec.forType(ControllerStatus.class);
 
   public ControllerStatus withoutLeader() {
@@ -37,6 +39,7 @@ public record ControllerStatus(
         heartbeatSendNanos,
         wallClockMillis,
         isSoleVoter,
-        silentBrokerIds);
+        silentBrokerIds,
+        nonce);
   }
 }

@@ -67,4 +67,11 @@ public sealed interface LivenessMessage {
    */
   @WireTag(2)
   record Query(long queryNanos, List<UUID> incarnationIds) implements LivenessMessage {}
+
+  /**
+   * Shows that the broker's process ran, without a stall, after {@link ControllerStatus#nonce} was
+   * sent.
+   */
+  @WireTag(3)
+  record Echo(long nonce) implements LivenessMessage {}
 }

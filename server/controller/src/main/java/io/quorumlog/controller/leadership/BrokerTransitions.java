@@ -16,7 +16,9 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class BrokerTransitions {
   private final List<Integer> restartedBrokerIds = new ArrayList<>();
   private final List<Integer> rolledBackBrokerIds = new ArrayList<>();
   private final List<RecoveryHistory> changedHistories = new ArrayList<>();
+  private Map<Integer, Set<Integer>> survivorIdsByFailedId = Map.of();
   private @Nullable DiskExchange diskExchange;
 
   private record DiskExchange(
@@ -129,6 +132,11 @@ public final class BrokerTransitions {
     return partitionsByChangedBrokerId.size();
   }
 
+  /** Lets the batch release each failed broker from the ELRs whose whole ISR has outlived it. */
+  public void setSurvivors(Map<Integer, Set<Integer>> survivorIdsByFailedId) {
+    this.survivorIdsByFailedId = survivorIdsByFailedId;
+  }
+
   /** Returns the batch. Call it once. */
   public List<MetadataRecord> buildRecords() {
     return buildRecords(() -> {});
@@ -169,6 +177,9 @@ public final class BrokerTransitions {
     PartitionChange change =
         PartitionTransitions.restrictToActive(
             partitionIndex, state, computeMask(state, activeBrokerIds), selector);
+    if (canReleaseElr(partitionId, state, change)) {
+      change = PartitionTransitions.releaseElr(change, change.elrMask());
+    }
     for (int brokerId : restartedBrokerIds) {
       change = PartitionTransitions.markRestarted(change, state.getReplicaBit(brokerId));
     }
@@ -181,6 +192,24 @@ public final class BrokerTransitions {
     if (!PartitionTransitions.keepsState(change, state)) {
       batch.addChange(partitionId, change);
     }
+  }
+
+  /** Otherwise the leader's confirmation releases the ELR, in a second entry. */
+  private boolean canReleaseElr(
+      PartitionId partitionId, PartitionState state, PartitionChange change) {
+    if (state.elrMask() != 0 || change.elrMask() == 0 || survivorIdsByFailedId.isEmpty()) {
+      return false;
+    }
+    for (int failedId : state.selectReplicas(change.elrMask())) {
+      Set<Integer> survivorIds = survivorIdsByFailedId.getOrDefault(failedId, Set.of());
+      for (int memberId : state.selectReplicas(change.isrMask())) {
+        if (!survivorIds.contains(memberId)) {
+          return false;
+        }
+      }
+    }
+    // A sole leader must verify its tail first.
+    return Integer.bitCount(change.isrMask()) >= Math.max(2, batch.getMinIsr(partitionId, state));
   }
 
   private PartitionChange applyDiskExchange(

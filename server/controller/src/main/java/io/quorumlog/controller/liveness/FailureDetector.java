@@ -160,7 +160,8 @@ final class FailureDetector {
               && (reason == null || lacksReports(reports));
     }
     return new Evaluation(
-        new FencingDecision(failures, findRecoveredBrokers(), suspectedBrokerIds), awaitsReports);
+        new FencingDecision(failures, findRecoveredBrokers(), suspectedBrokerIds, Map.of()),
+        awaitsReports);
   }
 
   private boolean isOverdue(BrokerRegistration broker) {

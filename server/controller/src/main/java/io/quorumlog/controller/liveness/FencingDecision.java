@@ -2,6 +2,7 @@ package io.quorumlog.controller.liveness;
 
 import io.quorumlog.metadata.BrokerRegistration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -10,11 +11,13 @@ import java.util.Set;
  * @param recoveredBrokers fenced brokers that are healthy and have applied their fencing
  * @param suspectedBrokerIds unfenced brokers that are not healthy but have not failed yet. They
  *     should not become leaders where there is a choice.
+ * @param survivorIdsByFailedId the peers that are known to have outlived each failed broker
  */
 public record FencingDecision(
     List<Failure> failures,
     List<BrokerRegistration> recoveredBrokers,
-    Set<Integer> suspectedBrokerIds) {
+    Set<Integer> suspectedBrokerIds,
+    Map<Integer, Set<Integer>> survivorIdsByFailedId) {
   /**
    * A broker to fence.
    *
@@ -22,6 +25,10 @@ public record FencingDecision(
    * @param reason for the operator's log
    */
   public record Failure(BrokerRegistration broker, long walPosition, String reason) {}
+
+  FencingDecision withSurvivors(Map<Integer, Set<Integer>> survivorIds) {
+    return new FencingDecision(failures, recoveredBrokers, suspectedBrokerIds, survivorIds);
+  }
 
   boolean isEmpty() {
     return failures.isEmpty() && recoveredBrokers.isEmpty();

@@ -36,6 +36,8 @@ final class HeartbeatServer {
 
     /** Reports that the last heartbeat connection of a process has closed. */
     void handleDisconnect();
+
+    void handleEcho();
   }
 
   private final EventLoop loop;
@@ -111,9 +113,25 @@ final class HeartbeatServer {
   void announceSilentBrokers(List<Integer> brokerIds) {
     for (InboundLink link : links) {
       if (link.lastHeartbeat != null && !brokerIds.contains(link.lastHeartbeat.brokerId())) {
-        link.sendStatus(/* requestsHeartbeat= */ false, 0, brokerIds);
+        link.sendStatus(/* requestsHeartbeat= */ false, 0, brokerIds, 0);
       }
     }
+  }
+
+  /** Each {@code nonce} must be higher than all earlier ones. */
+  void sendNonce(UUID incarnationId, long nonce) {
+    InboundLink link = linksByIncarnationId.get(incarnationId);
+    if (link != null) {
+      link.sendStatus(/* requestsHeartbeat= */ false, 0, List.of(), nonce);
+    }
+  }
+
+  /**
+   * Returns whether the process is still connected, and has echoed {@code nonce} or a later one.
+   */
+  boolean hasEchoed(UUID incarnationId, long nonce) {
+    InboundLink link = linksByIncarnationId.get(incarnationId);
+    return link != null && link.echoedNonce >= nonce;
   }
 
   /** Answers the latest query again, because an observation has changed. */
@@ -149,6 +167,7 @@ final class HeartbeatServer {
     private @Nullable Heartbeat lastHeartbeat;
     private @Nullable Query lastQuery;
     private long sentCommitOffset = -1;
+    private long echoedNonce;
     private boolean hasSkippedAnswer;
     private boolean isSparse;
     private boolean isIdle;
@@ -162,6 +181,10 @@ final class HeartbeatServer {
       isIdle = false;
       switch (LivenessMessage.CODEC.decodeFully(frame)) {
         case Heartbeat heartbeat -> recordHeartbeat(heartbeat);
+        case LivenessMessage.Echo echo -> {
+          echoedNonce = echo.nonce();
+          listener.handleEcho();
+        }
         case Query query -> {
           lastQuery = query;
           query.incarnationIds().forEach(HeartbeatServer.this::requestHeartbeat);
@@ -221,11 +244,14 @@ final class HeartbeatServer {
     }
 
     private void sendStatus(boolean requestsHeartbeat, long heartbeatSendNanos) {
-      sendStatus(requestsHeartbeat, heartbeatSendNanos, List.of());
+      sendStatus(requestsHeartbeat, heartbeatSendNanos, List.of(), 0);
     }
 
     private void sendStatus(
-        boolean requestsHeartbeat, long heartbeatSendNanos, List<Integer> silentBrokerIds) {
+        boolean requestsHeartbeat,
+        long heartbeatSendNanos,
+        List<Integer> silentBrokerIds,
+        long nonce) {
       if (connection.isWritable()) {
         connection.sendMessage(
             ControllerStatus.CODEC,
@@ -237,7 +263,8 @@ final class HeartbeatServer {
                 heartbeatSendNanos,
                 loop.getWallClockMillis(),
                 isSoleVoter,
-                silentBrokerIds));
+                silentBrokerIds,
+                nonce));
         sentCommitOffset = commitOffset;
         hasSkippedAnswer = false;
       }

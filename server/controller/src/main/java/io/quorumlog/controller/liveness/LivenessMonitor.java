@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ public final class LivenessMonitor {
   private final CrashDetector crashDetector;
   private final FailureDetector detector;
   private final SilentBrokers silentBrokers;
+  private final SurvivalCheck survivalCheck;
   private final ProbeRouter probeRouter;
   private final LoopWatchdog watchdog;
   private final List<Runnable> crashWaiters = new ArrayList<>();
@@ -96,6 +98,7 @@ public final class LivenessMonitor {
     this.crashDetector = new CrashDetector(loop, timeouts, this::scheduleEvaluation);
     this.detector = new FailureDetector(clock, timeouts, table, standbys, crashDetector, image);
     this.silentBrokers = new SilentBrokers(table, standbys);
+    this.survivalCheck = new SurvivalCheck(loop, table, server, getCrashWaitNanos());
     this.probeRouter = new ProbeRouter(loop, table, standbys);
     this.watchdog = new LoopWatchdog(loop, controllerLoop, clock, timeouts.controllerStallNanos());
 
@@ -259,12 +262,22 @@ public final class LivenessMonitor {
   }
 
   private void evaluateBrokers() {
-    crashDetector.setDisconnectedBrokers(
+    List<BrokerRegistration> disconnectedBrokers =
         detector.getUnfencedBrokers().stream()
             .filter(
                 broker ->
                     table.observeProcess(broker.incarnationId()).status() == Status.DISCONNECTED)
-            .toList());
+            .toList();
+    crashDetector.setDisconnectedBrokers(disconnectedBrokers);
+    if (hasRecentDisconnect()) {
+      // The echoes then travel while the port is probed.
+      survivalCheck.startRounds(disconnectedBrokers, detector.getImage());
+    }
+    for (BrokerRegistration broker : disconnectedBrokers) {
+      if (crashDetector.hasAnswered(broker.incarnationId())) {
+        survivalCheck.endRound(broker.incarnationId());
+      }
+    }
     standbys.sendQueries(detector.getImage());
     boolean isSettled = !isDecisionInFlight && decideBatch();
     if (isSettled || clock.hasElapsed(firstWaiterNanos, getCrashWaitNanos())) {
@@ -278,13 +291,39 @@ public final class LivenessMonitor {
     FencingDecision decision = evaluation.decision();
     if (decision.failures().isEmpty()) {
       holdEndNanos = PauseAwareClock.NEVER;
-    } else if (holdBatch(evaluation.awaitsReports())) {
+    } else if (holdBatch(awaitEchoes(decision) || evaluation.awaitsReports())) {
       return false;
     }
     if (!decision.isEmpty()) {
-      submitDecision(decision);
+      submitDecision(addSurvivors(decision));
     }
     return !evaluation.awaitsReports();
+  }
+
+  /** Requests the echoes that {@code decision} needs, and returns whether any are due. */
+  private boolean awaitEchoes(FencingDecision decision) {
+    List<BrokerRegistration> failedBrokers = new ArrayList<>();
+    for (FencingDecision.Failure failure : decision.failures()) {
+      failedBrokers.add(failure.broker());
+    }
+    survivalCheck.startRounds(failedBrokers, detector.getImage());
+    for (BrokerRegistration broker : failedBrokers) {
+      if (survivalCheck.awaitsEcho(broker, detector.getImage())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private FencingDecision addSurvivors(FencingDecision decision) {
+    Map<Integer, Set<Integer>> survivorIds = new HashMap<>();
+    for (FencingDecision.Failure failure : decision.failures()) {
+      survivorIds.put(
+          failure.broker().brokerId(),
+          survivalCheck.findSurvivorIds(failure.broker(), detector.getImage()));
+      survivalCheck.endRound(failure.broker().incarnationId());
+    }
+    return decision.withSurvivors(survivorIds);
   }
 
   /**
@@ -334,6 +373,7 @@ public final class LivenessMonitor {
   private final class HeartbeatEvents implements HeartbeatServer.Listener {
     @Override
     public void handleHeartbeat(Heartbeat heartbeat, @Nullable Heartbeat previous) {
+      survivalCheck.endRound(heartbeat.incarnationId());
       if (!isActive) {
         return;
       }
@@ -347,6 +387,13 @@ public final class LivenessMonitor {
     public void handleDisconnect() {
       lastDisconnectNanos = clock.getNanos();
       scheduleEvaluation();
+    }
+
+    @Override
+    public void handleEcho() {
+      if (holdEndNanos != PauseAwareClock.NEVER) {
+        scheduleEvaluation();
+      }
     }
 
     private static boolean reportsLostLink(Heartbeat heartbeat) {

@@ -64,7 +64,8 @@ class SingleEntryFailoverTest {
   void ignoresEchoesFromBeforeTheLeaderMadeContactAgain() {
     scenario
         .getControllerMachines()
-        .forEach(controller -> scenario.network.resetConnections(controller, scenario.getMachine(1)));
+        .forEach(
+            controller -> scenario.network.resetConnections(controller, scenario.getMachine(1)));
     scenario.simulator.runFor(Duration.ofMillis(1500));
     List.of(2, 3).forEach(brokerId -> scenario.getMachine(brokerId).losePower());
     scenario.getMachine(1).crash();

@@ -1,0 +1,103 @@
+package io.quorumlog.controller.liveness;
+
+import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controllerclient.message.Observation.Status;
+import io.quorumlog.controllerclient.message.PeerObservation;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/**
+ * Finds the peers that have outlived a failed broker, by a nonce that they echo. Its fencing can
+ * then release it from their ELRs at once. {@code spec/release.pml} models the rule.
+ */
+final class SurvivalCheck {
+  private record Round(long nonce, long startNanos, List<Integer> peerIds) {}
+
+  private final EventLoop loop;
+  private final HeartbeatTable table;
+  private final HeartbeatServer server;
+  private final long maxAgeNanos;
+  private final Map<UUID, Round> roundsByIncarnationId = new HashMap<>();
+  private long lastNonce;
+
+  /** A nonce expires after {@code maxAgeNanos}, because its broker may still have been running. */
+  SurvivalCheck(EventLoop loop, HeartbeatTable table, HeartbeatServer server, long maxAgeNanos) {
+    this.loop = loop;
+    this.table = table;
+    this.server = server;
+    this.maxAgeNanos = maxAgeNanos;
+  }
+
+  /** Sends a nonce to the peers of those of {@code suspects} that have no valid one. */
+  void startRounds(List<BrokerRegistration> suspects, ClusterImage image) {
+    long nowNanos = loop.getNanos();
+    roundsByIncarnationId.values().removeIf(round -> nowNanos - round.startNanos() > maxAgeNanos);
+    Set<Integer> recipientIds = new TreeSet<>();
+    for (BrokerRegistration suspect : suspects) {
+      Heartbeat heartbeat = table.getHeartbeat(suspect.incarnationId());
+      if (heartbeat != null && !roundsByIncarnationId.containsKey(suspect.incarnationId())) {
+        List<Integer> peerIds = new ArrayList<>();
+        for (PeerObservation peer : heartbeat.peers()) {
+          peerIds.add(peer.brokerId());
+        }
+        roundsByIncarnationId.put(
+            suspect.incarnationId(), new Round(lastNonce + 1, nowNanos, peerIds));
+        recipientIds.addAll(peerIds);
+      }
+    }
+    lastNonce++;
+    for (int brokerId : recipientIds) {
+      BrokerRegistration peer = image.getBroker(brokerId);
+      if (peer != null) {
+        server.sendNonce(peer.incarnationId(), lastNonce);
+      }
+    }
+  }
+
+  /** Ends the round of a process that has made contact, or whose fencing is decided. */
+  void endRound(UUID incarnationId) {
+    roundsByIncarnationId.remove(incarnationId);
+  }
+
+  /** Returns the ids of the peers that have echoed the valid nonce of {@code suspect}. */
+  Set<Integer> findSurvivorIds(BrokerRegistration suspect, ClusterImage image) {
+    Round round = roundsByIncarnationId.get(suspect.incarnationId());
+    if (round == null) {
+      return Set.of();
+    }
+    Set<Integer> survivorIds = new HashSet<>();
+    for (int brokerId : round.peerIds()) {
+      BrokerRegistration peer = image.getBroker(brokerId);
+      if (peer != null && server.hasEchoed(peer.incarnationId(), round.nonce())) {
+        survivorIds.add(brokerId);
+      }
+    }
+    return survivorIds;
+  }
+
+  /** Returns whether a peer of {@code suspect} that appears to be alive has yet to echo. */
+  boolean awaitsEcho(BrokerRegistration suspect, ClusterImage image) {
+    Round round = roundsByIncarnationId.get(suspect.incarnationId());
+    if (round == null) {
+      return false;
+    }
+    for (int brokerId : round.peerIds()) {
+      BrokerRegistration peer = image.getBroker(brokerId);
+      if (peer != null
+          && table.observeProcess(peer.incarnationId()).status() == Status.ALIVE
+          && !server.hasEchoed(peer.incarnationId(), round.nonce())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
