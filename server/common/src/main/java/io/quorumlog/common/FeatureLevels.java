@@ -36,6 +36,9 @@ public final class FeatureLevels {
   /** The lowest level whose metadata records the brokers on which a deposed leader may run. */
   public static final int RECORDS_HANDOVERS = 6;
 
+  /** The lowest level at which each election skips a leader epoch, for use in leader hints. */
+  public static final int RESERVES_LEADER_EPOCHS = 6;
+
   /** The lowest level at which a log stores a state snapshot as of an offset above its start. */
   public static final int STORES_STATE_SNAPSHOTS = 6;
 

@@ -23,7 +23,8 @@ public interface ClusterImage {
 
   /** Returns the leader epoch that the next election of {@code partition} would start. */
   default int getNextLeaderEpoch(PartitionState partition) {
-    return PartitionChunk.computeNextLeaderEpoch(partition.leaderEpoch(), getMinLeaderEpoch());
+    return new LeaderEpochRule(getMinLeaderEpoch(), getFeatures().level())
+        .computeNextEpoch(partition.leaderEpoch());
   }
 
   CompletedRequests getCompletedRequests();

@@ -160,7 +160,8 @@ final class ImageEditor {
       case MetadataRecord.SetBrokerConfig config -> configureBroker(config);
       case MetadataRecord.ChangeReplicas replacement -> {
         TopicEdit edit = editTopic(replacement.topicId());
-        edit.editor.changeReplicas(replacement, minLeaderEpoch);
+        edit.editor.changeReplicas(
+            replacement, new LeaderEpochRule(minLeaderEpoch, features.level()));
         dropCommitBoundIfWritable(edit, replacement.change());
         int partitionIndex = replacement.change().partitionIndex();
         edit.changedPartitionIndexes.set(partitionIndex);
@@ -173,7 +174,7 @@ final class ImageEditor {
   private void changePartitions(ChangePartitions record) {
     TopicEdit edit = editTopic(record.topicId());
     for (PartitionChange change : record.changes()) {
-      edit.editor.changePartition(change, minLeaderEpoch);
+      edit.editor.changePartition(change, new LeaderEpochRule(minLeaderEpoch, features.level()));
       if (change.leaderId() != PartitionState.NO_LEADER) {
         recoveryStates =
             recoveryStates.dropReplacedDisks(record.topicId(), change.partitionIndex());

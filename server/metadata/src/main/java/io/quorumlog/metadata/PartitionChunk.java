@@ -106,12 +106,8 @@ final class PartitionChunk {
     return (isrMask | formerMemberMask) >>> replicaCount == 0 && (isrMask & formerMemberMask) == 0;
   }
 
-  static int computeNextLeaderEpoch(int leaderEpoch, int minLeaderEpoch) {
-    return Math.max(leaderEpoch + 1, minLeaderEpoch);
-  }
-
   /** Returns false, with no effect, if {@code change} would violate an invariant of {@code row}. */
-  boolean tryApplyChange(int row, PartitionChange change, int minLeaderEpoch) {
+  boolean tryApplyChange(int row, PartitionChange change, LeaderEpochRule epochRule) {
     int replicaCount = 0;
     int leaderBit = 0;
     for (; replicaCount < replicaStride; replicaCount++) {
@@ -131,7 +127,7 @@ final class PartitionChunk {
     }
     if (change.startsLeaderEpoch()) {
       fields[base + LEADER_EPOCH_FIELD] =
-          computeNextLeaderEpoch(fields[base + LEADER_EPOCH_FIELD], minLeaderEpoch);
+          epochRule.computeNextEpoch(fields[base + LEADER_EPOCH_FIELD]);
     }
     fields[base + PARTITION_EPOCH_FIELD]++;
     fields[base + ELR_AND_ISR_FIELD] = (change.elrMask() << MASK_BITS) | change.isrMask();

@@ -68,7 +68,7 @@ final class TopicEditor {
   }
 
   /** Works on the columns, because every node runs this for each change in the cluster. */
-  void changePartition(PartitionChange change, int minLeaderEpoch) {
+  void changePartition(PartitionChange change, LeaderEpochRule epochRule) {
     checkIndex(change);
     int chunkIndex = change.partitionIndex() / PartitionChunk.CAPACITY;
     int row = change.partitionIndex() % PartitionChunk.CAPACITY;
@@ -77,7 +77,7 @@ final class TopicEditor {
       chunk = chunk.copyForLeadershipChange();
       setChunk(chunkIndex, chunk);
     }
-    if (!chunk.tryApplyChange(row, change, minLeaderEpoch)) {
+    if (!chunk.tryApplyChange(row, change, epochRule)) {
       throw new InvariantViolationException(
           "%s is invalid for %s in topic %s: a new leader needs a new leader epoch, the leader and the masks must be within the replicas, and the ISR disjoint from the other masks"
               .formatted(change, chunk.getPartition(row), name));
@@ -89,11 +89,11 @@ final class TopicEditor {
     return Integer.bitCount(change.isrMask()) >= config.getEffectiveMinIsr(getPartition(change));
   }
 
-  void changeReplicas(ChangeReplicas record, int minLeaderEpoch) {
+  void changeReplicas(ChangeReplicas record, LeaderEpochRule epochRule) {
     PartitionChange change = record.change();
     PartitionState next =
         computeNextState(
-            getPartition(change), record.replicas(), record.reassignment(), change, minLeaderEpoch);
+            getPartition(change), record.replicas(), record.reassignment(), change, epochRule);
     int chunkIndex = change.partitionIndex() / PartitionChunk.CAPACITY;
     List<PartitionState> rows = new ArrayList<>();
     for (int row = 0; row < getChunk(chunkIndex).getRowCount(); row++) {
@@ -128,7 +128,7 @@ final class TopicEditor {
       int[] replicas,
       @Nullable Reassignment reassignment,
       PartitionChange change,
-      int minLeaderEpoch) {
+      LeaderEpochRule epochRule) {
     if (change.leaderId() != previous.leaderId() && !change.startsLeaderEpoch()) {
       throw new InvariantViolationException(
           "%s replaces the leader of %s in topic %s without a new leader epoch"
@@ -139,7 +139,7 @@ final class TopicEditor {
             replicas,
             change.leaderId(),
             change.startsLeaderEpoch()
-                ? PartitionChunk.computeNextLeaderEpoch(previous.leaderEpoch(), minLeaderEpoch)
+                ? epochRule.computeNextEpoch(previous.leaderEpoch())
                 : previous.leaderEpoch(),
             previous.partitionEpoch() + 1,
             change.isrMask(),

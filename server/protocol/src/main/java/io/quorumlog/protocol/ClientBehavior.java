@@ -99,4 +99,9 @@ public enum ClientBehavior {
   boolean refreshesOnFetchSessionError() {
     return this == JAVA;
   }
+
+  /** Whether a producer retries at once if a leader hint raises the leader epoch. */
+  public boolean skipsBackoffInNewEpoch() {
+    return this == JAVA;
+  }
 }

@@ -50,6 +50,9 @@ final class PartitionAppend implements Replica.AppendCallback {
   int recordCount;
   boolean isTransactional;
 
+  /** Whether the batch has overtaken an earlier one, which its producer may still retry. */
+  boolean hasTransientGap;
+
   /** The epoch of the leader that the batch has reached, or -1. */
   int leaderEpoch = -1;
 

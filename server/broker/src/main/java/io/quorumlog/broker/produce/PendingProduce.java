@@ -215,6 +215,10 @@ final class PendingProduce extends Deadlines.Entry {
 
   /** Returns false if the hint names this broker. */
   private boolean attachLeaderHint(PartitionAppend append) {
+    if (append.hasTransientGap) {
+      attachGapHint(append);
+      return true;
+    }
     if (append.error != Errors.NOT_LEADER_OR_FOLLOWER
         || context.getApiVersion() < FIRST_LEADER_HINT_VERSION
         || !context.getWrittenTopics().allowsHints()) {
@@ -225,6 +229,26 @@ final class PendingProduce extends Deadlines.Entry {
             leaders.getImage().getTopic(append.topicName), append.partitionIndex);
     append.leaderHint = hint;
     return hint == null || hint.leader().brokerId() != brokerId;
+  }
+
+  /**
+   * After a move, a batch often reaches the new leader before the old one has refused its
+   * predecessor. The Java producer skips its retry backoff only if the leader epoch has risen, so
+   * the hint names this broker with the epoch that the next election skips.
+   */
+  private void attachGapHint(PartitionAppend append) {
+    if (context.getApiVersion() >= FIRST_LEADER_HINT_VERSION
+        && context.getClientBehavior().skipsBackoffInNewEpoch()
+        && context.getWrittenTopics().allowsHints()) {
+      append.leaderHint =
+          leaders.findReservedEpochHint(
+              leaders.getImage().getTopic(append.topicName),
+              append.partitionIndex,
+              append.leaderEpoch);
+      if (append.leaderHint != null) {
+        append.error = Errors.NOT_LEADER_OR_FOLLOWER;
+      }
+    }
   }
 
   private void encodeResponse(ByteBuf output) {

@@ -151,6 +151,22 @@ public final class LeaderLookup {
   }
 
   /**
+   * Returns the leader of {@code leaderEpoch} with the next epoch, or null unless {@code
+   * leaderEpoch} is current and no leader can ever have the next one.
+   */
+  public @Nullable LeaderHint findReservedEpochHint(
+      @Nullable TopicImage topic, int partitionIndex, int leaderEpoch) {
+    PartitionState partition = findPartition(topic, partitionIndex);
+    LeaderHint hint = findLeaderHint(topic, partitionIndex);
+    return partition != null
+            && hint != null
+            && hint.leaderEpoch() == leaderEpoch
+            && getImage().getNextLeaderEpoch(partition) > leaderEpoch + 1
+        ? new LeaderHint(hint.leader(), leaderEpoch + 1)
+        : null;
+  }
+
+  /**
    * Returns where {@code leaderEpoch} ends in the log of {@code leader}, whose own epoch is not
    * lower (KIP-320).
    */
