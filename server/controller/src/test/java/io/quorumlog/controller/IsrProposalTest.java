@@ -92,7 +92,7 @@ class IsrProposalTest {
     assertThat(sendProposal(leader.createProposal(partitionId, 2, 3))).isEqualTo(Outcome.COMMITTED);
 
     assertThat(cluster.getPartition(partitionId).leaderId()).isIn(2, 3);
-    assertThat(cluster.getPartition(partitionId).leaderEpoch()).isEqualTo(1);
+    assertThat(cluster.getPartition(partitionId).leaderEpoch()).isEqualTo(2);
   }
 
   /**

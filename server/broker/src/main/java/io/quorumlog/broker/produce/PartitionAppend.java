@@ -231,6 +231,7 @@ final class PartitionAppend implements Replica.AppendCallback {
                     && request.context.getApiVersion() >= FIRST_ABORTABLE_ERROR_VERSION
                 ? Errors.TRANSACTION_ABORTABLE
                 : error);
+    hasTransientGap = error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER && this.error != error;
     if (error == Errors.NONE) {
       this.baseOffset = baseOffset;
       logAppendTimeMillis = usesLogAppendTime ? maxTimestampMillis : -1;

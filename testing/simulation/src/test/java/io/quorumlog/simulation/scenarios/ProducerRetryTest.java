@@ -49,6 +49,23 @@ class ProducerRetryTest {
   }
 
   @Test
+void givesJavaProducerAHintAtAGapWhoseEpochNoLeaderGets() {
+announceClient("apache-kafka-java");
+assertThat(produceBatch(0, 0)).isEqualTo(Errors.NONE);
+int leaderEpoch = scenario.getState().leaderEpoch();
+
+var refusal = startProduce(0, 2).waitForResult().getResult().responses().iterator().next().partitionResponses().getFirst();
+
+assertThat(Errors.forCode(refusal.errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+assertThat(refusal.currentLeader().leaderId()).isEqualTo(1);
+assertThat(refusal.currentLeader().leaderEpoch()).isGreaterThan(leaderEpoch);
+assertThat(produceBatch(0, 1)).isEqualTo(Errors.NONE);
+assertThat(produceBatch(0, 2)).isEqualTo(Errors.NONE);
+scenario.crashAndFence(1);
+assertThat(scenario.getState().leaderEpoch()).isGreaterThan(refusal.currentLeader().leaderEpoch());
+}
+
+@Test
   void reportsLaterGapAtItsThirdRefusal() {
     assertThat(produceBatch(0, 0)).isEqualTo(Errors.NONE);
     assertThat(produceBatch(0, 2)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);

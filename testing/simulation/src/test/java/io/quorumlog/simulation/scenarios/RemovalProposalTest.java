@@ -18,7 +18,8 @@ class RemovalProposalTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void releasesCrashedReplicaInTheEntryAfterTheFencing(int brokerId) {
+  void releasesCrashedReplicaInTheEntryAfterTheFencingIfAnEchoIsLate(int brokerId) {
+delayEchoes();
     scenario.network.setDelay(Duration.ofMillis(1), Duration.ofMillis(1));
     scenario.produceValues("before");
     int partitionEpoch = scenario.getState().partitionEpoch();
@@ -35,7 +36,8 @@ class RemovalProposalTest {
   }
 
   @Test
-  void releasesSilentLeaderInTheEntryAfterTheFencing() {
+  void releasesSilentLeaderInTheEntryAfterTheFencingIfAnEchoIsLate() {
+delayEchoes();
     scenario.produceValues("before");
     scenario.getMachine(1).losePower();
     scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
@@ -73,6 +75,7 @@ class RemovalProposalTest {
 
   @Test
   void commitsWithEligibleReplicaWhenNoProposalReachesTheControllers() {
+delayEchoes();
     scenario.produceValues("before");
     ClusterNode controller = scenario.waitForActiveController();
     scenario.network.delayService(
@@ -96,7 +99,10 @@ class RemovalProposalTest {
     assertThat(scenario.getLog(3).getEndOffset()).isEqualTo(3);
   }
 
-  /** The confirmation must not wait for the replication monitor, which runs every 50 ms. */
+  /** Keeps a fencing from releasing the replica itself. See {@link SingleEntryFailoverTest}. */
+private void delayEchoes() { scenario.network.delayService(scenario.getMachine(2), scenario.waitForActiveController().getMachine(), Service.HEARTBEAT, Duration.ofMillis(45)); }
+
+/** The confirmation must not wait for the replication monitor, which runs every 50 ms. */
   private void assertElrIsReleasedPromptly() {
     long startNanos = scenario.simulator.getNanos();
     scenario.cluster.waitUntil("the ELR is empty", () -> scenario.getState().elrMask() == 0);
