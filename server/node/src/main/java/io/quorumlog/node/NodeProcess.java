@@ -59,7 +59,7 @@ final class NodeProcess {
             configFile);
     RunningNode node = RunningNode.start(role, settings);
     onStarted.accept(node);
-    AddressSpaceHolder.startHolder();
+    if (!Boolean.getBoolean("noHolder")) { AddressSpaceHolder.startHolder(); }
     ClassPreloader.preloadClasses(role);
     reloader.watchFiles(node);
   }

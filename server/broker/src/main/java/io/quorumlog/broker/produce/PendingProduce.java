@@ -215,7 +215,7 @@ final class PendingProduce extends Deadlines.Entry {
 
   /** Returns false if the hint names this broker. */
   private boolean attachLeaderHint(PartitionAppend append) {
-    if (append.hasTransientGap) {
+    if (append.hasTransientGap && !Boolean.getBoolean("noGap")) {
       attachGapHint(append);
       return true;
     }
