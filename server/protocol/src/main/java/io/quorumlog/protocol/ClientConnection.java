@@ -452,7 +452,7 @@ final class ClientConnection implements ConnectionHandler {
 
   private void runHandler(RequestDecoder.DecodedRequest decoded, ClientRequest request) {
     server.getLoop().setTaskName(decoded.header().apiKey().name());
-    updateOffsetCommitTimer(decoded.body().apiKey());
+    updateOffsetCommitTimer(decoded.header().apiKey().id);
     if (!release.recordRequest(decoded.header(), decoded.body())) {
       request.isUnrepeatable = true;
       if (unrepeatableCount++ == 0 && !transport.forbidReset()) {
