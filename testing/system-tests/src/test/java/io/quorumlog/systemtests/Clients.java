@@ -1,6 +1,5 @@
 package io.quorumlog.systemtests;
 
-import org.apache.kafka.common.IsolationLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
@@ -16,6 +15,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -58,10 +58,15 @@ public final class Clients {
     return readValues(cluster, topic, IsolationLevel.READ_UNCOMMITTED);
   }
 
-  public static List<String> readValues(TemporaryCluster cluster, String topic, IsolationLevel isolationLevel) throws Exception {
+  public static List<String> readValues(
+      TemporaryCluster cluster, String topic, IsolationLevel isolationLevel) throws Exception {
     List<TopicPartition> partitions = List.of(new TopicPartition(topic, 0));
     List<String> values = new ArrayList<>();
-    try (var consumer = createConsumer(cluster, Map.of("auto.offset.reset", "earliest", "isolation.level", isolationLevel.toString()))) {
+    try (var consumer =
+        createConsumer(
+            cluster,
+            Map.of(
+                "auto.offset.reset", "earliest", "isolation.level", isolationLevel.toString()))) {
       consumer.assign(partitions);
       long endOffset = consumer.endOffsets(partitions).get(partitions.getFirst());
       waitUntil(

@@ -1,7 +1,5 @@
 package io.quorumlog.systemtests.format;
 
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
-import org.apache.kafka.clients.producer.Producer;
 import static io.quorumlog.systemtests.Clients.waitUntil;
 import static io.quorumlog.systemtests.format.FormatSample.ORDERS;
 import static io.quorumlog.systemtests.format.FormatSample.RECOVERED;
@@ -32,7 +30,9 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
@@ -249,7 +249,8 @@ class FormatSampleGenerator {
 
   private void writeCompletedTransactions() throws Exception {
     createTopic(TRANSFERS.topic(), List.of(1, 2), KEEP_FOREVER);
-    try (var producer = Clients.createProducer(cluster, Map.of("transactional.id", TRANSFERS.topic()))) {
+    try (var producer =
+        Clients.createProducer(cluster, Map.of("transactional.id", TRANSFERS.topic()))) {
       producer.initTransactions();
       beginTransfer(producer, "committed", 1);
       producer.commitTransaction();
@@ -266,10 +267,13 @@ class FormatSampleGenerator {
   }
 
   @SuppressWarnings("removal") // The group has no member whose metadata could be used.
-  private static void beginTransfer(Producer<String, String> producer, String value, long offset) throws Exception {
+  private static void beginTransfer(Producer<String, String> producer, String value, long offset)
+      throws Exception {
     producer.beginTransaction();
     producer.send(new ProducerRecord<>(TRANSFERS.topic(), value)).get();
-    producer.sendOffsetsToTransaction(Map.of(ORDERS, new OffsetAndMetadata(offset)), new ConsumerGroupMetadata(TRANSFERS.topic()));
+    producer.sendOffsetsToTransaction(
+        Map.of(ORDERS, new OffsetAndMetadata(offset)),
+        new ConsumerGroupMetadata(TRANSFERS.topic()));
   }
 
   /** The group keeps only its offset for {@link FormatSample#ORDERS}. */

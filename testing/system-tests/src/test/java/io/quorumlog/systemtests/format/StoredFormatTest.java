@@ -1,8 +1,5 @@
 package io.quorumlog.systemtests.format;
 
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.IsolationLevel;
-import java.util.ArrayList;
 import static io.quorumlog.systemtests.Clients.readValues;
 import static io.quorumlog.systemtests.Clients.waitUntil;
 import static io.quorumlog.systemtests.format.FormatSample.ORDERS;
@@ -16,6 +13,7 @@ import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.systemtests.Clients;
 import io.quorumlog.systemtests.Commands;
 import io.quorumlog.systemtests.security.SecuredCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -27,6 +25,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.junit.jupiter.api.Test;
@@ -104,15 +104,22 @@ class StoredFormatTest {
           .contains("SetRecoveryStates", "SetWalPositions", "PinTopic");
 
       boolean hasTransactions = expectedLevel >= 6;
-      var topicNames = new ArrayList<>(List.of("orders", "prices", "moving", "pending", "recovered"));
-      if (hasTransactions) { topicNames.add(TRANSFERS.topic()); }
-      checkSample(cluster, topicNames,
+      var topicNames =
+          new ArrayList<>(List.of("orders", "prices", "moving", "pending", "recovered"));
+      if (hasTransactions) {
+        topicNames.add(TRANSFERS.topic());
+      }
+      checkSample(
+          cluster,
+          topicNames,
           expectedLevel,
           /* raisesLevel= */ archiveName.equals(
               "format-0.%d.zip".formatted(FeatureLevels.LATEST - 1)));
       assertThat(readValues(cluster, FormatSample.RECOVERED.topic()))
           .containsExactly("shared", "elected");
-      if (hasTransactions) { checkTransactions(cluster); }
+      if (hasTransactions) {
+        checkTransactions(cluster);
+      }
       checkLogin(cluster);
     }
   }
@@ -159,7 +166,9 @@ class StoredFormatTest {
     cluster.startStoppedNodes();
     if (expectedLevel >= FeatureLevels.RECORDS_HANDOVERS) {
       // The sample's brokers were killed, and now start at other addresses.
-      Commands.runQuorumlog("confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 1, 2).getSuccessfulOutput();
+      Commands.runQuorumlog(
+              "confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 1, 2)
+          .getSuccessfulOutput();
     }
 
     try (Admin admin = Clients.createAdmin(cluster)) {
@@ -241,14 +250,21 @@ class StoredFormatTest {
 
   /** The sample has a committed, an aborted and an open transaction, each with an offset. */
   private static void checkTransactions(TemporaryCluster cluster) throws Exception {
-    try (var producer = Clients.createProducer(cluster, Map.of("transactional.id", TRANSFERS.topic())); Admin admin = Clients.createAdmin(cluster)) {
+    try (var producer =
+            Clients.createProducer(cluster, Map.of("transactional.id", TRANSFERS.topic()));
+        Admin admin = Clients.createAdmin(cluster)) {
       producer.initTransactions();
       producer.beginTransaction();
       producer.send(new ProducerRecord<>(TRANSFERS.topic(), "later")).get();
       producer.commitTransaction();
 
-      assertThat(readValues(cluster, TRANSFERS.topic())).containsExactly("committed", "aborted", "open", "later");
-      waitUntil("only the committed transfers are read", () -> readValues(cluster, TRANSFERS.topic(), IsolationLevel.READ_COMMITTED).equals(List.of("committed", "later")));
+      assertThat(readValues(cluster, TRANSFERS.topic()))
+          .containsExactly("committed", "aborted", "open", "later");
+      waitUntil(
+          "only the committed transfers are read",
+          () ->
+              readValues(cluster, TRANSFERS.topic(), IsolationLevel.READ_COMMITTED)
+                  .equals(List.of("committed", "later")));
       assertThat(fetchOffset(admin, TRANSFERS.topic()).offset()).isEqualTo(1);
     }
   }
