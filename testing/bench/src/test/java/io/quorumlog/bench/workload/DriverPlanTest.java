@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DriverPlanTest {
   @ParameterizedTest
-  @CsvSource({"eighth, 4", "eighth-mixed, 3", "eighth-scattered, 4", "full, 32"})
+  @CsvSource({"eighth, 4", "eighth-mixed, 3", "eighth-scattered, 4", "full, 32", "large, 80"})
   void dividesAllTopicsAndRecordsAmongTheShards(String preset, int shardCount) {
     Workload workload = Workload.readWorkload(preset, Map.of());
     List<DriverPlan> plans =
