@@ -7,9 +7,9 @@
 **Cause.** A regression of the [queue for large requests](concurrent-large-requests-close-connections.md). An idle Fetch stayed admitted throughout its wait of 5 s,
 so each further large request waited for one of them to expire.
 
-**Fix.** A Fetch bypasses `DecodedRequestAdmission`: it never waits, and no request waits for its response.
+**Fix.** A waiting Fetch is charged only for its session, a fifth of its decoded size. The first fix let it bypass `DecodedRequestAdmission`, and large fetches then closed each other's connections again.
 Answering idle fetches early was rejected, because their consumers would then displace each other in a busy loop.
 
-**Cost.** As before the queue, large fetches that together exceed the client memory close connections.
+**Cost.** From about 15 such consumers without a session, instead of four, further large requests wait for one of them.
 
 **Test.** `LargeRequestDecodingTest.answersLargeFetchWhileIdleFetchesWait` and `answersOtherLargeRequestWhileIdleFetchesWait`.

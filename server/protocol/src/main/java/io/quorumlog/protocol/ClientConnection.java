@@ -269,6 +269,14 @@ final class ClientConnection implements ConnectionHandler {
     inFlightRequestBytes += sizeBytes;
   }
 
+  void reduceCharge(ClientRequest request, long maxBytes) {
+    if (open && !request.isCompleted() && maxBytes < request.heapBytes) {
+      chargeRequest(request, maxBytes - request.heapBytes);
+      handleBufferChange();
+      server.getAdmission().handleReducedCharge();
+    }
+  }
+
   AtomicLong getEncodingBytes() {
     return memoryAccount.getEncodingBytes();
   }

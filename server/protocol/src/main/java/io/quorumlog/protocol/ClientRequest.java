@@ -11,7 +11,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -262,6 +261,11 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
+  public void releaseBody(long retainedBytes) {
+    connection.reduceCharge(this, RequestDecoder.REQUEST_BASE_BYTES + retainedBytes);
+  }
+
+  @Override
   public void completeWithoutResponse() {
     if (markCompleted()) {
       connection.sendCompletedResponses();
@@ -349,10 +353,6 @@ final class ClientRequest implements RequestContext {
     if (!completed && listener != null) {
       runContained(listener);
     }
-  }
-
-  ApiKeys getApiKey() {
-    return header.apiKey();
   }
 
   boolean isCompleted() {

@@ -6,23 +6,20 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes large requests wait in arrival order until their decoded form fits in {@link ClientMemory},
  * so that they do not close each other's connections. A waiting request holds only its encoded
  * body.
- *
- * <p>A Fetch bypasses the queue. An idle consumer always has one in progress, so every queued
- * request would wait for the {@code maxWaitMs} of that consumer.
  */
 final class DecodedRequestAdmission {
   /** A request of up to this fraction of the client memory never waits. */
   private static final int SMALL_REQUEST_DIVISOR = 16;
 
   /** A client decides the timeout of its request, so no request makes others wait for longer. */
-  private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final long HOLD_TIMEOUT_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(RequestContext.MAX_LARGE_REQUEST_WAIT_MILLIS) * 3 / 2;
 
   private record WaitingRequest(long heapBytes, Runnable admissionListener) {}
 
@@ -42,8 +39,7 @@ final class DecodedRequestAdmission {
    * admissionListener} runs later, and must charge them.
    */
   boolean admitOrEnqueue(ClientRequest request, long heapBytes, Runnable admissionListener) {
-    if (request.getApiKey() == ApiKeys.FETCH
-        || heapBytes <= memory.getLimitBytes() / SMALL_REQUEST_DIVISOR) {
+    if (heapBytes <= memory.getLimitBytes() / SMALL_REQUEST_DIVISOR) {
       return true;
     }
     if (waitingRequests.isEmpty() && computeWaitNanos(heapBytes) <= 0) {
@@ -60,6 +56,13 @@ final class DecodedRequestAdmission {
       return;
     }
     if (holdDeadlinesByRequest.remove(request) != null || waitingRequests.remove(request) != null) {
+      scheduleAdmission(0);
+    }
+  }
+
+  /** Called when the charge of a request in progress has fallen. */
+  void handleReducedCharge() {
+    if (!waitingRequests.isEmpty()) {
       scheduleAdmission(0);
     }
   }

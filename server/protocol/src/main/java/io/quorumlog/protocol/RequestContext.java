@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * #allowPipelining}.
  */
 public interface RequestContext {
+  /** A large request that waits for at most this time never costs another one its connection. */
+  int MAX_LARGE_REQUEST_WAIT_MILLIS = 10_000;
+
   short getApiVersion();
 
   /** Returns the client id, or an empty string. */
@@ -98,6 +101,11 @@ public interface RequestContext {
    */
   default boolean ownsRecords() {
     return false;
+  }
+
+  /** Returns whether the request has so many fields that a worker has decoded it. */
+  default boolean isLarge() {
+    return ownsRecords();
   }
 
   /**
@@ -201,6 +209,12 @@ public interface RequestContext {
   default boolean chargeMemory(long sizeBytes) {
     return isConnected();
   }
+
+  /**
+   * Declares that the handler no longer refers to the decoded request, and holds {@code
+   * retainedBytes} instead. It lowers the connection's charge, and never raises it.
+   */
+  default void releaseBody(long retainedBytes) {}
 
   /** Completes a request that has no response: a Produce with {@code acks=0}. */
   void completeWithoutResponse();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the frames of one connection into requests, and refuses those that no handler may see. */
 final class RequestDecoder {
   /** An estimate of the heap that a request in progress takes, without its body. */
-  private static final long REQUEST_BASE_BYTES = 256;
+  static final long REQUEST_BASE_BYTES = 256;
 
   /** The API key, its version and the correlation id precede the client id. */
   private static final int CLIENT_ID_INDEX = 8;

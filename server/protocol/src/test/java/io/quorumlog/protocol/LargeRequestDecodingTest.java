@@ -26,12 +26,14 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeRequestDecodingTest {
   private static final Endpoint ENDPOINT = new Endpoint("broker", 9092);
   private static final Map<String, String> SMALL_BROKER_SETTINGS =
       Map.of("node.id", "1", "connections.max.memory.bytes", "20971520");
+
+  /** The size of a fetch session with 3,500 partitions. */
+  private static final int SESSION_HEAP_BYTES = 730_000;
 
   private final Simulator simulator = new Simulator(1);
   private final List<Integer> handledSizes = new ArrayList<>();
@@ -118,9 +120,6 @@ class LargeRequestDecodingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a Fetch is charged its decoded size without waiting for memory",
-      withExceptions = AssertionError.class)
   void answersIdleFetchesThatTogetherExceedClientMemory() {
     startServer(SMALL_BROKER_SETTINGS, Duration.ZERO);
 
@@ -181,10 +180,12 @@ class LargeRequestDecodingTest {
             FetchRequestData.class,
             4,
             17,
-            (request, context) ->
-                loop.schedule(
-                    Duration.ofMillis(request.maxWaitMs()).toNanos(),
-                    () -> context.sendResponse(new FetchResponseData())));
+            (request, context) -> {
+              context.releaseBody(SESSION_HEAP_BYTES);
+              loop.schedule(
+                  Duration.ofMillis(request.maxWaitMs()).toNanos(),
+                  () -> context.sendResponse(new FetchResponseData()));
+            });
     new KafkaServer(
             runtime, loop, new Settings(settings), () -> null, List.of(binding, fetchBinding))
         .startListening(

@@ -111,9 +111,15 @@ public final class FetchHandler {
   }
 
   private void startFetch(FetchSession session, FetchRequestData request, RequestContext context) {
-    if (session.id != FetchSession.NO_SESSION_ID) {
+    boolean isCached = session.id != FetchSession.NO_SESSION_ID;
+    if (isCached) {
       // The session's next request completes this one before it takes effect.
       context.allowPipelining();
+    }
+    int waitLimitMillis = MAX_WAIT_MILLIS;
+    if (context.isLarge()) {
+      context.releaseBody(isCached ? 0 : session.estimateHeapBytes());
+      waitLimitMillis = RequestContext.MAX_LARGE_REQUEST_WAIT_MILLIS;
     }
     int maxBytes =
         Math.clamp(
@@ -128,7 +134,7 @@ public final class FetchHandler {
             Math.min(request.minBytes(), maxBytes),
             maxBytes,
             request.maxBytes())
-        .start(Math.min(request.maxWaitMs(), MAX_WAIT_MILLIS));
+        .start(Math.min(request.maxWaitMs(), waitLimitMillis));
   }
 
   private static void refuseFetch(RequestContext context, Errors error) {
