@@ -51,7 +51,7 @@ public final class FeatureLevels {
    */
   public static final int MIN_SUPPORTED = 5;
 
-  public static final int LATEST = 6;
+  public static final int LATEST = 7;
 
   private FeatureLevels() {}
 }
