@@ -17,8 +17,13 @@ A recent Sarama with its own client id still had a changed retry stored twice. I
 Their InitProducerId requests differ: Sarama's source leaves the transaction timeout of an idempotent producer at 0, and KafkaJS sends 60,000. That request can reach any broker, so the
 answer carries the result: such a client gets producer epoch 1, and only batches of epoch 0 are compared. KafkaJS never raises its epoch. A setting was rejected, because either default is wrong for one client.
 
-Deleted and compacted records first counted as equal, so that a true retry was not stored again. A batch that differed only in those was lost. They now count as different.
-A stored digest of each recent batch would be exact, but would enlarge every producer's state for one client's defect.
+Deleted and compacted records first counted as equal, so that a true retry was not stored again. A batch that differed only in those was lost. They then counted as different, and a true retry was stored twice.
+Such a batch now gets a sequence error, which is right in both cases. Its cost is that the application must create a new producer, as after a reuse with another record count.
+A stored digest of each recent batch would need no error, but would enlarge every producer's state by a quarter and hash every batch on every replica, for one client's defect.
+The 16 unused bits of that state would lose one in 65,536 such batches.
+
+A transactional Sarama producer states a timeout, and its epoch comes from the coordinator, so its changed retry was still stored twice. That needs `Version` 2.1 to 2.3, its own client id, and no ApiVersions request.
+No field of its requests differs from those of KafkaJS, so a transactional batch that differs gets the sequence error too, and its transaction can be aborted.
 
 KafkaJS 2.2.4 wrote to two partitions, in one run for each figure:
 
@@ -36,7 +41,6 @@ A refusal also rolls back the request's other partitions, so two sends could blo
 **Still open.**
 
 - The client retries the displaced batch with a new number, so it is stored twice. It cannot be told from a new batch with equal records.
-- A true retry is stored again if records of its first attempt have been removed.
 - A batch with another record count, or with the numbers of a batch before the last, gets a sequence error. Storing it would move the next sequence, although the batch may come from an abandoned connection.
 
 **Cost.** Such a client's retry of a stored batch needs a read and a worker's task, one at a time per broker. It gets a retriable error while that batch is unreadable.

@@ -13,7 +13,8 @@ if it holds a deleted topic and commits to one that it does not hold.
 Refusing only the partition was rejected: Java retries that error until its timeout, and a cooperative member keeps its position through a rebalance. Removing members at the deletion
 was rejected too: it would disturb every pattern subscriber, although most names never return.
 
-**Not covered.** A consumer that assigns its own partitions is no member, so the coordinator cannot know what it has read. At level 5 the offset is not stored, so a coordinator change
+**Not covered.** A consumer that assigns its own partitions is no member, so the coordinator cannot know what it has read. That is listed as a client defect:
+on Kafka 4.4.0, a Java 4.4 `assign()` consumer that had read 1,000 records committed 1,000 to the empty successor too. With `group.protocol=consumer` its commit timed out there. At level 5 the offset is not stored, so a coordinator change
 between the deletion and the commit hides the deletion. So do 1,000 further deletions.
 
 **Test.** `RecreatedTopicCommitTest`.

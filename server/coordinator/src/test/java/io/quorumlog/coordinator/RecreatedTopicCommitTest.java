@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member's position in a deleted topic must not become the offset of its successor. */
 class RecreatedTopicCommitTest {
@@ -71,6 +72,16 @@ class RecreatedTopicCommitTest {
     ConsumerClient.convergeGroup(List.of(member));
     committer.generation = member.memberEpoch;
     assertThat(committer.commitOffset(0, 3)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail("a consumer that assigns its own partitions commits like an administrator")
+  void refusesPositionThatNonMemberHasReadInTheDeletedTopic() {
+    assertThat(administrator.commitOffset(0, 999)).isEqualTo(Errors.NONE);
+    recreateTopic(CoordinatorFixture.TOPIC);
+    administrator.commitOffset(0, 1000);
+
+    assertThat(administrator.readOffset(0)).isEqualTo(-1);
   }
 
   private ClassicConsumer joinClassicMember(boolean cooperative) {

@@ -14,8 +14,9 @@ import java.util.function.BooleanSupplier;
  */
 enum RecordComparison {
   EQUAL,
-  /** A record differs, or has been removed from the stored batch. */
   DIFFERENT,
+  /** Deletion or compaction has removed records of the stored batch. */
+  REMOVED,
   /** The stored batch cannot be read or decoded. */
   UNREADABLE;
 
@@ -27,8 +28,10 @@ enum RecordComparison {
     if (slicePayload(batch).equals(slicePayload(stored))) {
       return EQUAL;
     }
-    if (stored.getInt(BatchHeader.RECORD_COUNT) != batch.getInt(BatchHeader.RECORD_COUNT)
-        || !isDecodable.getAsBoolean()) {
+    if (stored.getInt(BatchHeader.RECORD_COUNT) != batch.getInt(BatchHeader.RECORD_COUNT)) {
+      return REMOVED;
+    }
+    if (!isDecodable.getAsBoolean()) {
       return DIFFERENT;
     }
     try (var records = new RecordReader(batch);

@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After any error, KafkaJS gives the sequence numbers of all batches of the request to the next
  * ones that it sends. As duplicates, those would be acknowledged and lost. They are stored instead:
- * after a refusal, the client would use the same numbers again. A batch is a retry only on proof,
- * so it is also stored if the records to compare it with have been removed.
+ * after a refusal, the client would use the same numbers again.
+ *
+ * <p>A batch that may be either gets a sequence error: if the stored records have been removed, or
+ * if it differs and is transactional, because Sarama's interceptors may have changed a retry.
  */
 final class RetryComparisons {
   /** Charged for each batch, so that the byte limit also bounds the count. */
@@ -115,7 +117,7 @@ final class RetryComparisons {
     long fromOffset = Math.max(task.storedOffset(), log.getStartOffset());
     long toOffset = task.storedOffset() + append.recordCount;
     if (fromOffset >= toOffset) {
-      finishTask(RecordComparison.DIFFERENT);
+      finishTask(RecordComparison.REMOVED);
       return;
     }
     LogSlice slice = log.readFromMemory(fromOffset, toOffset, 1);
@@ -128,7 +130,7 @@ final class RetryComparisons {
 
   private void compareWithSlice(@Nullable LogSlice slice) {
     if (slice == null || !slice.hasRecords()) {
-      finishTask(slice == null ? RecordComparison.UNREADABLE : RecordComparison.DIFFERENT);
+      finishTask(slice == null ? RecordComparison.UNREADABLE : RecordComparison.REMOVED);
       return;
     }
     ByteBuf stored = Unpooled.buffer(slice.getSizeBytes());
@@ -161,6 +163,12 @@ final class RetryComparisons {
       append.refuseBatch(
           Errors.KAFKA_STORAGE_ERROR,
           "the batch at offset %d, which also has baseSequence=%d, is unreadable"
+              .formatted(task.storedOffset(), append.baseSequence));
+    } else if (result == RecordComparison.REMOVED
+        || (result == RecordComparison.DIFFERENT && append.isTransactional)) {
+      append.refuseBatch(
+          Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
+          "the batch at offset %d also has baseSequence=%d, and may have other records: create a new producer"
               .formatted(task.storedOffset(), append.baseSequence));
     } else if (result == RecordComparison.DIFFERENT && append.request.lastError != Errors.NONE) {
       // KafkaJS repeats the whole request, so each attempt would store the batch again. It reads

@@ -2,9 +2,11 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.coordinator.state.ProducerIdentity;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
+import io.quorumlog.simulation.client.TransactionRequests;
 import io.quorumlog.storage.PartitionLog;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
@@ -31,6 +34,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +58,7 @@ class SequenceReuseTest {
   private String topicName = scenario.partition.topic();
   private long producerId = 7;
   private short producerEpoch;
+  private @Nullable String transactionalId;
   private long timestampMillis = 1;
 
   @BeforeEach
@@ -246,18 +251,19 @@ class SequenceReuseTest {
   }
 
   @Test
-  void storesBatchThatDiffersOnlyInRecordsThatCompactionHasRemoved() {
+  void refusesBatchThatMayDifferInRecordsThatCompactionHasRemoved() {
     alterTopic(
         Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
     assertThat(produceBatch(0, "a=1", "b=1")).isZero();
     supersedeRecords(8, "z=1");
     assertThat(produceBatch(0, "a=1", "b=1")).isZero();
     supersedeRecords(9, "a=3");
-    assertThat(produceBatch(0, "c=1", "b=1")).isEqualTo(4);
-    assertThat(produceBatch(0, "c=1", "b=1")).isEqualTo(4);
+    assertRefusesBatch(0, "c=1", "b=1");
+    assertRefusesBatch(0, "a=1", "b=1");
 
-    supersedeRecords(10, "c=4", "b=4");
-    assertThat(produceBatch(0, "d=1", "e=1")).isEqualTo(8);
+    supersedeRecords(10, "b=4");
+    assertRefusesBatch(0, "d=1", "e=1");
+    assertThat(produceBatch(2, "d=1", "e=1")).isEqualTo(5);
   }
 
   @Test
@@ -268,12 +274,25 @@ class SequenceReuseTest {
     assertThat(produceBatch(0, "a=2", "b=1")).isEqualTo(2);
   }
 
-  @Test
-  void storesOtherRecordsWithTheSequenceOfDeletedBatch() {
+  /** Storing the batch would duplicate a retry, and acknowledging it would lose other records. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a=1", "b=1"})
+  void refusesBatchWithTheSequenceOfDeletedBatch(String keyValuePair) {
     assertThat(produceBatch(0, "a=1")).isZero();
     deleteRecordsBefore(1);
 
-    assertThat(produceBatch(0, "b=1")).isEqualTo(1);
+    assertRefusesBatch(0, keyValuePair);
+  }
+
+  /** A transactional Sarama producer with its own client id sends the requests of KafkaJS. */
+  @Test
+  void refusesChangedRetryInTransaction() {
+    beginTransaction();
+    assertThat(produceBatch(0, "a=1")).isZero();
+
+    assertRefusesBatch(0, "a=2");
+    assertThat(produceBatch(0, "a=1")).isZero();
+    assertThat(produceBatch(1, "b=1")).isEqualTo(1);
   }
 
   @Test
@@ -284,6 +303,40 @@ class SequenceReuseTest {
     produceBatch(1, "a=1");
 
     assertThat(scenario.readLog(1)).containsExactly("a", "b");
+  }
+
+  /** Asserts that the retries of a batch end with a final error, and that none is stored. */
+  private void assertRefusesBatch(int baseSequence, String... keyValuePairs) {
+    long endOffset = scenario.getLog(1).getEndOffset();
+    assertThat(
+            Stream.generate(() -> createBatch(baseSequence, keyValuePairs))
+                .limit(3)
+                .map(batch -> waitForError(startProduce(batch))))
+        .doesNotContain(Errors.NONE)
+        .endsWith(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(scenario.getLog(1).getEndOffset()).isEqualTo(endOffset);
+  }
+
+  private void beginTransaction() {
+    transactionalId = "transaction";
+    var requests = new TransactionRequests(client, transactionalId, /* usesVersion2= */ false);
+    int coordinatorId = scenario.cluster.getCoordinatorId(transactionalId);
+    ProducerIdentity producer =
+        scenario
+            .<ProducerIdentity>callClient(
+                callback ->
+                    requests.initProducer(coordinatorId, ProducerIdentity.NONE, 60_000, callback))
+            .getResult();
+    producerId = producer.producerId();
+    producerEpoch = producer.epoch();
+    assertThat(
+            scenario
+                .<Boolean>callClient(
+                    callback ->
+                        requests.addPartition(
+                            coordinatorId, producer, scenario.partition, callback))
+                .error())
+        .isEqualTo(Errors.NONE);
   }
 
   private void supersedeRecords(long otherProducerId, String... keyValuePairs) {
@@ -344,8 +397,11 @@ class SequenceReuseTest {
                         fields[0].getBytes(StandardCharsets.UTF_8),
                         fields[1].getBytes(StandardCharsets.UTF_8)))
             .toArray(SimpleRecord[]::new);
-    return MemoryRecords.withIdempotentRecords(
-        compression, producerId, producerEpoch, baseSequence, records);
+    return transactionalId == null
+        ? MemoryRecords.withIdempotentRecords(
+            compression, producerId, producerEpoch, baseSequence, records)
+        : MemoryRecords.withTransactionalRecords(
+            compression, producerId, producerEpoch, baseSequence, records);
   }
 
   /** Sends each batch to the partition with its index. */
@@ -359,7 +415,11 @@ class SequenceReuseTest {
                   .setIndex(index)
                   .setRecords(batches[index]));
     }
-    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(5000);
+    var request =
+        new ProduceRequestData()
+            .setTransactionalId(transactionalId)
+            .setAcks((short) -1)
+            .setTimeoutMs(5000);
     request.topicData().add(topic);
     int leaderId = scenario.waitForLeader();
     return scenario.startOperation(
