@@ -227,6 +227,7 @@ final class BenchRun {
           creationSeconds,
           stock.produceLatencies.getTotalCount() + lean.produceLatencies.getTotalCount(),
           stock.shedder.getShedCount() + lean.shedder.getShedCount(),
+          stock.checker.getExpiredCount() + lean.checker.getExpiredCount(),
           violations.getCount(),
           violations.getDescriptions(),
           leaderEpochChanges,

@@ -34,13 +34,17 @@ final class StepMeasurement {
   private final Counts initialStockCounts;
   private final Counts initialLeanCounts;
 
-  private record Counts(long acknowledged, long shed) {
+  private record Counts(long acknowledged, long shed, long expired) {
     Counts(Traffic traffic) {
-      this(traffic.produceLatencies.getTotalCount(), traffic.shedder.getShedCount());
+      this(
+          traffic.produceLatencies.getTotalCount(),
+          traffic.shedder.getShedCount(),
+          traffic.checker.getExpiredCount());
     }
 
     Counts subtractCounts(Counts other) {
-      return new Counts(acknowledged - other.acknowledged, shed - other.shed);
+      return new Counts(
+          acknowledged - other.acknowledged, shed - other.shed, expired - other.expired);
     }
   }
 
@@ -104,6 +108,7 @@ final class StepMeasurement {
         Latencies.fromHistogram(traffic.produceLatencies.closeWindow().histogram()),
         Latencies.fromHistogram(traffic.endToEndLatencies.closeWindow().histogram()),
         counts.shed,
+        counts.expired,
         !isComplete);
   }
 

@@ -14,9 +14,12 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**
@@ -25,6 +28,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  */
 final class LeanFetcher {
   private static final int FETCH_VERSION = 16;
+  private static final int LIST_OFFSETS_VERSION = 7;
   private static final int MAX_RESPONSE_BYTES = 50 << 20;
   private static final int MAX_PARTITION_BYTES = 1 << 20;
   private static final Duration RESPONSE_MARGIN = Duration.ofSeconds(5);
@@ -202,15 +206,55 @@ final class LeanFetcher {
                   result.currentLeader().leaderId(),
                   result.currentLeader().leaderEpoch());
           reassignPartition(partitionIndex, brokerId);
+        } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
+          requestStartOffset(partitionIndex);
         } else {
-          traffic.violations.addViolation(
-              "failed fetch: %s, offset=%d: %s"
-                  .formatted(
-                      traffic.topics.getTopicPartition(partitionIndex),
-                      fetchOffsets.get(partitionIndex),
-                      error));
+          reportFailedFetch(partitionIndex, error.toString());
         }
       }
+    }
+
+    private void requestStartOffset(int partitionIndex) {
+      var partition =
+          new ListOffsetsRequestData.ListOffsetsPartition()
+              .setPartitionIndex(traffic.topics.getPartition(partitionIndex))
+              .setTimestamp(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+      var topic =
+          new ListOffsetsRequestData.ListOffsetsTopic()
+              .setName(traffic.topics.getTopicName(partitionIndex))
+              .setPartitions(List.of(partition));
+      connection.sendRequest(
+          new ListOffsetsRequestData().setReplicaId(-1).setTopics(List.of(topic)),
+          LIST_OFFSETS_VERSION,
+          ListOffsetsResponseData.class,
+          response ->
+              handleStartOffset(
+                  partitionIndex, response.topics().getFirst().partitions().getFirst()),
+          () -> reassignPartition(partitionIndex, brokerId));
+    }
+
+    private void handleStartOffset(
+        int partitionIndex, ListOffsetsResponseData.ListOffsetsPartitionResponse start) {
+      if (start.errorCode() != Errors.NONE.code()) {
+        reassignPartition(partitionIndex, brokerId);
+      } else if (traffic.checker.trySkipExpired(groupIndex, partitionIndex, start.offset())) {
+        fetchOffsets.put(partitionIndex, start.offset());
+        assignPartition(partitionIndex);
+      } else {
+        reportFailedFetch(
+            partitionIndex,
+            "OFFSET_OUT_OF_RANGE with startOffset=%d, which retention does not explain"
+                .formatted(start.offset()));
+      }
+    }
+
+    private void reportFailedFetch(int partitionIndex, String cause) {
+      traffic.violations.addViolation(
+          "failed fetch: %s, offset=%d: %s"
+              .formatted(
+                  traffic.topics.getTopicPartition(partitionIndex),
+                  fetchOffsets.get(partitionIndex),
+                  cause));
     }
 
     private void resetSession() {

@@ -1,5 +1,6 @@
 package io.quorumlog.bench.load;
 
+import io.quorumlog.bench.cluster.ProduceRequests;
 import io.quorumlog.bench.workload.DriverPlan;
 import io.quorumlog.bench.workload.TopicSet;
 import io.quorumlog.bench.workload.Workload;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Traffic {
   /** The topic that turns hot is the one nearest to this share of all records. */
   private static final double HOT_TOPIC_SHARE = 0.004;
+
+  private static final double MAX_MEAN_SIZE_FACTOR = 1.05;
+  private static final int MAX_IN_FLIGHT_BATCH_COUNT = 5;
 
   public final Workload workload;
   public final DriverPlan plan;
@@ -64,6 +68,11 @@ public final class Traffic {
             groupCount,
             plan::isOwnPartition,
             violations);
+    long retentionBytes =
+        Long.parseLong(workload.topicConfig().getOrDefault("retention.bytes", "-1"));
+    if (retentionBytes >= 0 && plan.writerCount() == producerCount) {
+      checker.allowExpiry(estimateRetention(retentionBytes));
+    }
     produceLatencies = new LatencySeries(topics.getPartitionCount());
     endToEndLatencies = new LatencySeries(topics.getPartitionCount());
   }
@@ -126,6 +135,20 @@ public final class Traffic {
         && plan.isOwnProducer(RecordValues.getProducerIndex(value))) {
       meter.recordLatency(partitionIndex, nowNanos - RecordValues.getScheduledNanos(value));
     }
+  }
+
+  /** The margin covers the variance of the sizes, and the headers of single-record batches. */
+  private RecordChecker.Retention estimateRetention(long retentionBytes) {
+    double meanBytes = (workload.minRecordBytes() + workload.maxRecordBytes()) / 2.0;
+    double maxStoredBytes =
+        Math.min(workload.maxRecordBytes(), meanBytes * MAX_MEAN_SIZE_FACTOR)
+            + ProduceRequests.BATCH_OVERHEAD_BYTES
+            + ProduceRequests.RECORD_OVERHEAD_BYTES;
+    return new RecordChecker.Retention(
+        (long) (retentionBytes / maxStoredBytes),
+        (long) producerCount
+            * MAX_IN_FLIGHT_BATCH_COUNT
+            * (long) Math.ceil(workload.batchBytes() / meanBytes));
   }
 
   private int getApplication(int producerIndex) {

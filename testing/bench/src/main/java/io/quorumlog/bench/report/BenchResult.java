@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param startEpochMillis when the warm-up, and with it the timeline, began
  * @param violations those that a shard found by itself; see {@link #getControllerFaultViolations}
  * @param shedCount the records that overloaded producers dropped instead of sending them
+ * @param expiredCount the records that retention deleted before a lagging group read them
  * @param leaderEpochChanges the partitions whose leader epoch changed during the run
  */
 public record BenchResult(
@@ -37,6 +38,7 @@ public record BenchResult(
     double topicCreationSeconds,
     long acknowledgedCount,
     long shedCount,
+    long expiredCount,
     long violationCount,
     List<String> violations,
     long leaderEpochChanges,
@@ -146,6 +148,7 @@ public record BenchResult(
         Math.max(topicCreationSeconds, other.topicCreationSeconds),
         acknowledgedCount + other.acknowledgedCount,
         shedCount + other.shedCount,
+        expiredCount + other.expiredCount,
         violationCount + other.violationCount,
         concatenateLists(violations, other.violations),
         Math.max(leaderEpochChanges, other.leaderEpochChanges),

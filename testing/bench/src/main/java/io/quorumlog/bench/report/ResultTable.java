@@ -117,11 +117,17 @@ final class ResultTable {
             result.getControllerFaultViolations().stream())
         .forEach(violation -> appendLine("  %s".formatted(violation)));
     appendLine(
-        "%s: %d records acknowledged, %s%d violations"
+        "%s: %d records acknowledged, %s%s%d violations"
             .formatted(
-                Verdict.judgeRun(result.countAllViolations(), result.shedCount(), result.steps()),
+                Verdict.judgeRun(
+                    result.countAllViolations(),
+                    result.shedCount() + result.expiredCount(),
+                    result.steps()),
                 result.acknowledgedCount(),
                 result.shedCount() == 0 ? "" : result.shedCount() + " shed under overload, ",
+                result.expiredCount() == 0
+                    ? ""
+                    : result.expiredCount() + " deleted by retention before a group read them, ",
                 result.countAllViolations()));
     return text.toString();
   }
@@ -156,7 +162,8 @@ final class ResultTable {
             "end-to-end p50/p99/max",
             "cores",
             "records/CPU-s",
-            result.shedCount() == 0 ? "" : "shed"));
+            result.shedCount() == 0 ? "" : "shed",
+            result.expiredCount() == 0 ? "" : "expired"));
     for (StepResult step : result.steps()) {
       rows.add(
           formatDriver(
@@ -205,6 +212,7 @@ final class ResultTable {
   private static boolean isSustained(StepResult.DriverResult driver) {
     return driver.produce().p99() < P99_LIMIT_MILLIS
         && driver.shedCount() == 0
+        && driver.expiredCount() == 0
         && driver.achievedRate() >= MIN_ACHIEVED_FRACTION * driver.offeredRate();
   }
 
@@ -226,7 +234,8 @@ final class ResultTable {
                 driver.hasOutstandingRecords() ? "+" : ""),
         cores,
         recordsPerCpuSecond,
-        driver.shedCount() == 0 ? "" : Long.toString(driver.shedCount()));
+        driver.shedCount() == 0 ? "" : Long.toString(driver.shedCount()),
+        driver.expiredCount() == 0 ? "" : Long.toString(driver.expiredCount()));
   }
 
   private void appendUsage(StepResult step) {

@@ -32,6 +32,7 @@ public record StepResult(
    * Rates are in records per second.
    *
    * @param shedCount the records that the producers dropped instead of sending them
+   * @param expiredCount the records that retention deleted before a group read them
    * @param hasOutstandingRecords whether the latencies omit records that were still on their way
    */
   public record DriverResult(
@@ -40,10 +41,12 @@ public record StepResult(
       Latencies produce,
       Latencies endToEnd,
       long shedCount,
+      long expiredCount,
       boolean hasOutstandingRecords) {
     /** The first second of a step may be missing, because its records can still be in flight. */
     boolean isOverloaded(double seconds) {
       return shedCount > 0
+          || expiredCount > 0
           || achievedRate * seconds
               < MIN_CARRIED_FRACTION * offeredRate * (seconds - 1) - SAMPLING_MARGIN_RECORDS;
     }
@@ -55,6 +58,7 @@ public record StepResult(
           produce.mergeWith(other.produce),
           endToEnd.mergeWith(other.endToEnd),
           shedCount + other.shedCount,
+          expiredCount + other.expiredCount,
           hasOutstandingRecords || other.hasOutstandingRecords);
     }
   }

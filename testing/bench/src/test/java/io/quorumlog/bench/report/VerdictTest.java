@@ -20,7 +20,7 @@ class VerdictTest {
   void detectsOverloadFromRates(double offeredRate, double achievedRate, boolean expected) {
     var latencies = new Latencies(0, 0, 0, 0, 0, "");
     var driver =
-        new StepResult.DriverResult(offeredRate, achievedRate, latencies, latencies, 0, false);
+        new StepResult.DriverResult(offeredRate, achievedRate, latencies, latencies, 0, 0, false);
 
     assertThat(driver.isOverloaded(8)).isEqualTo(expected);
   }

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A stream is one producer's records in one partition. They are numbered consecutively, so one
  * counter per stream and group replaces a history.
+ *
+ * <p>After {@link #allowExpiry}, a group may skip offsets that retention could have deleted. The
+ * streams may then lack as many records as offsets were skipped, so a further loss is still found.
  */
 public final class RecordChecker {
   private final IntFunction<TopicPartition> partitionsByIndex;
@@ -29,7 +34,26 @@ public final class RecordChecker {
   private final AtomicIntegerArray acknowledgedCounts;
   private final List<GroupProgress> groups = new ArrayList<>();
 
-  private record GroupProgress(AtomicIntegerArray deliveredCounts, AtomicLongArray nextOffsets) {}
+  private final LongAdder expiredCount = new LongAdder();
+  private volatile @Nullable Retention retention;
+
+  /**
+   * The bounds within which a deletion is legitimate.
+   *
+   * @param minRetainedCount the records that retention leaves in a partition
+   * @param maxInFlightCount the unacknowledged records that a partition's log can hold
+   */
+  public record Retention(long minRetainedCount, long maxInFlightCount) {}
+
+  /**
+   * @param expiryFlags 1 for each stream without a delivery since offsets of its partition expired
+   * @param unmatchedExpiredCounts the expired offsets of each partition that no stream has skipped
+   */
+  private record GroupProgress(
+      AtomicIntegerArray deliveredCounts,
+      AtomicLongArray nextOffsets,
+      AtomicIntegerArray expiryFlags,
+      AtomicLongArray unmatchedExpiredCounts) {}
 
   /**
    * @param partitionsByIndex names the partitions, which are numbered from 0 across all topics
@@ -52,7 +76,10 @@ public final class RecordChecker {
     for (int index = 0; index < groupsPerTopic; index++) {
       groups.add(
           new GroupProgress(
-              new AtomicIntegerArray(streamCount), new AtomicLongArray(partitionCount)));
+              new AtomicIntegerArray(streamCount),
+              new AtomicLongArray(partitionCount),
+              new AtomicIntegerArray(streamCount),
+              new AtomicLongArray(partitionCount)));
     }
   }
 
@@ -61,6 +88,41 @@ public final class RecordChecker {
       String topic, int partitionCount, Violations violations) {
     return new RecordChecker(
         partitionCount, index -> new TopicPartition(topic, index), 1, 1, _ -> true, violations);
+  }
+
+  /** Requires that this process runs all producers of the partitions. */
+  public void allowExpiry(Retention newRetention) {
+    retention = newRetention;
+  }
+
+  /** Returns how many records retention has deleted before a group read them, over all groups. */
+  public long getExpiredCount() {
+    return expiredCount.sum();
+  }
+
+  /**
+   * Moves a group to {@code startOffset}, or returns false if retention cannot have deleted its
+   * next record and all others below that offset.
+   */
+  public boolean trySkipExpired(int groupIndex, int partitionIndex, long startOffset) {
+    GroupProgress group = groups.get(groupIndex);
+    Retention limits = retention;
+    long skippedCount = startOffset - group.nextOffsets.get(partitionIndex);
+    if (limits == null || skippedCount <= 0) {
+      return false;
+    }
+    long maxEndOffset =
+        Math.min(
+            sumStreams(partitionIndex, sentCounts::get),
+            sumStreams(partitionIndex, acknowledgedCounts::get) + limits.maxInFlightCount());
+    if (maxEndOffset - startOffset < limits.minRetainedCount()) {
+      return false;
+    }
+    streamIndexes(partitionIndex).forEach(streamIndex -> group.expiryFlags.set(streamIndex, 1));
+    group.unmatchedExpiredCounts.addAndGet(partitionIndex, skippedCount);
+    group.nextOffsets.set(partitionIndex, startOffset);
+    expiredCount.add(skippedCount);
+    return true;
   }
 
   /** Counts a record as sent and returns its sequence number. */
@@ -85,8 +147,13 @@ public final class RecordChecker {
   public boolean checkDelivery(
       int groupIndex, int partitionIndex, long offset, @Nullable ByteBuffer value) {
     GroupProgress group = groups.get(groupIndex);
-    if (offset < group.nextOffsets.get(partitionIndex)) {
+    long nextOffset = group.nextOffsets.get(partitionIndex);
+    if (offset < nextOffset) {
       return false;
+    }
+    if (offset > nextOffset) {
+      // Any other gap shows in the sequence numbers.
+      trySkipExpired(groupIndex, partitionIndex, offset);
     }
     group.nextOffsets.setRelease(partitionIndex, offset + 1);
     if (value == null) {
@@ -101,6 +168,17 @@ public final class RecordChecker {
     int streamIndex = getStreamIndex(RecordValues.getProducerIndex(value), partitionIndex);
     int sequence = RecordValues.getSequence(value);
     int expectedSequence = group.deliveredCounts.get(streamIndex);
+    if (group.expiryFlags.get(streamIndex) != 0) {
+      group.expiryFlags.set(streamIndex, 0);
+      int skippedCount =
+          Math.clamp(
+              Math.min(
+                  sequence - expectedSequence, group.unmatchedExpiredCounts.get(partitionIndex)),
+              0,
+              Integer.MAX_VALUE);
+      group.unmatchedExpiredCounts.addAndGet(partitionIndex, -skippedCount);
+      expectedSequence += skippedCount;
+    }
     if (sequence != expectedSequence) {
       violations.addViolation(
           "%s record: %s, group=%d, offset=%d, sequence=%d, expected %d"
@@ -155,12 +233,7 @@ public final class RecordChecker {
   }
 
   private long getMinimumEndOffset(int partitionIndex) {
-    long expectedMinimum = 0;
-    for (int streamIndex = partitionIndex;
-        streamIndex < sentCounts.length();
-        streamIndex += partitionCount) {
-      expectedMinimum += acknowledgedCounts.get(streamIndex);
-    }
+    long expectedMinimum = sumStreams(partitionIndex, acknowledgedCounts::get);
     for (GroupProgress group : groups) {
       expectedMinimum = Math.max(expectedMinimum, group.nextOffsets.get(partitionIndex));
     }
@@ -170,6 +243,15 @@ public final class RecordChecker {
   /** Returns the offset that a group should commit once it has stopped receiving records. */
   public long getNextOffset(int groupIndex, int partitionIndex) {
     return groups.get(groupIndex).nextOffsets.get(partitionIndex);
+  }
+
+  private IntStream streamIndexes(int partitionIndex) {
+    return IntStream.iterate(
+        partitionIndex, index -> index < sentCounts.length(), index -> index + partitionCount);
+  }
+
+  private long sumStreams(int partitionIndex, IntToLongFunction countByStreamIndex) {
+    return streamIndexes(partitionIndex).mapToLong(countByStreamIndex).sum();
   }
 
   private int getStreamIndex(int producerIndex, int partitionIndex) {
@@ -211,7 +293,8 @@ public final class RecordChecker {
         for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
           int deliveredCount = groups.get(groupIndex).deliveredCounts.get(streamIndex);
           if (deliveredCount < expectedCounts[streamIndex]
-              && isReadPartition.test(streamIndex % partitionCount)) {
+              && isReadPartition.test(streamIndex % partitionCount)
+              && !hasStreamExpired(groups.get(groupIndex))) {
             return Optional.of(
                 "undelivered record: %s, group=%d, sequence=%d"
                     .formatted(describeStream(streamIndex), groupIndex, deliveredCount));
@@ -219,6 +302,16 @@ public final class RecordChecker {
         }
       }
       return Optional.empty();
+    }
+
+    /** Returns whether expired offsets account for all that the stream's partition lacks. */
+    private boolean hasStreamExpired(GroupProgress group) {
+      int partitionIndex = streamIndex % partitionCount;
+      return group.expiryFlags.get(streamIndex) != 0
+          && sumStreams(
+                  partitionIndex,
+                  index -> Math.max(0, expectedCounts[index] - group.deliveredCounts.get(index)))
+              <= group.unmatchedExpiredCounts.get(partitionIndex);
     }
   }
 }

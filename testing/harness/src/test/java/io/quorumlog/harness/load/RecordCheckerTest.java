@@ -40,6 +40,42 @@ class RecordCheckerTest {
   }
 
   @Test
+  void countsRecordsThatRetentionMayHaveDeleted() {
+    checker.allowExpiry(new RecordChecker.Retention(1, 0));
+    deliverRecord(0, 2, 2);
+    deliverSequences(1, 0, 1, 2);
+    assertThat(violations.getDescriptions()).isEmpty();
+    assertThat(checker.getExpiredCount()).isEqualTo(2);
+    assertThat(checker.capturePendingRecords().findIncompleteRecord()).isEmpty();
+  }
+
+  @Test
+  void rejectsDeletionThatLeavesTooFewRecords() {
+    checker.allowExpiry(new RecordChecker.Retention(2, 100));
+    deliverRecord(0, 2, 2);
+    assertViolation("missing record");
+    assertThat(checker.getExpiredCount()).isZero();
+  }
+
+  @Test
+  void rejectsMoreMissingRecordsThanExpiredOffsets() {
+    checker.allowExpiry(new RecordChecker.Retention(1, 0));
+    deliverRecord(0, 1, 2);
+    assertViolation("missing record");
+  }
+
+  @Test
+  void requiresTheRecordsAfterTheExpiredOffsets() {
+    checker.allowExpiry(new RecordChecker.Retention(0, 0));
+    deliverSequences(1, 0, 1, 2);
+    assertThat(checker.trySkipExpired(0, 0, 2)).isTrue();
+    assertThat(checker.capturePendingRecords().findIncompleteRecord()).isPresent();
+    assertThat(checker.trySkipExpired(0, 0, 2)).as("the start offset has not risen").isFalse();
+    assertThat(checker.trySkipExpired(0, 0, 3)).isTrue();
+    assertThat(checker.capturePendingRecords().findIncompleteRecord()).isEmpty();
+  }
+
+  @Test
   void rejectsMissingRecord() {
     deliverSequences(0, 0, 2);
     assertViolation("missing record");
@@ -145,5 +181,10 @@ class RecordCheckerTest {
 
   private void assertViolation(String prefix) {
     assertThat(violations.getDescriptions()).singleElement().asString().startsWith(prefix);
+  }
+
+  private void deliverRecord(int groupIndex, long offset, int sequence) {
+    checker.checkDelivery(
+        groupIndex, 0, offset, ByteBuffer.wrap(values.createValue(0, 0, sequence, 0, random)));
   }
 }
