@@ -45,6 +45,9 @@ public final class FeatureLevels {
   /** The lowest level at which a log stores a state snapshot as of an offset above its start. */
   public static final int STORES_STATE_SNAPSHOTS = 6;
 
+  /** The lowest level at which a log's earliest records may be in an object store. */
+  public static final int REMOTE_STORAGE = 7;
+
   /**
    * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
    * first active controller raises such a cluster to this level.

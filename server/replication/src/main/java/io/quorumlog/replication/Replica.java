@@ -114,10 +114,21 @@ public interface Replica {
   }
 
   /**
-   * Raises the start offset to at most the high watermark, and reports once the whole ISR has
+   * Raises the earliest offset to at most the high watermark, and reports once the whole ISR has
    * synced that.
    */
   void deleteRecordsBefore(long startOffset, Consumer<Errors> callback);
+
+  /**
+   * Applies retention, if this replica leads: deletes the records below {@code earliestOffset}, and
+   * leaves those below {@code startOffset} to the object store, which must have them.
+   */
+  default void expireRecordsBefore(long earliestOffset, long startOffset) {}
+
+  /** Returns an earliest offset that the ISR and the ELR have synced under this leader, or 0. */
+  default long getCommittedEarliestOffset() {
+    return 0;
+  }
 
   /** Adds a listener in constant time. Listeners may be added and removed during a notification. */
   Subscription addListener(Listener listener);

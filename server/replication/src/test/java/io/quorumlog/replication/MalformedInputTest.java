@@ -105,7 +105,7 @@ class MalformedInputTest {
     ControlMessage.CODEC.encodeMessage(
         new ControlMessage.Open(++sessionId, partition, 0, 0, null), FeatureLevels.LATEST, frame);
     ControlMessage.CODEC.encodeMessage(
-        new ControlMessage.Start(sessionId, 0, ControlMessage.Prefix.MATCHING, 0, 0, 0),
+        new ControlMessage.Start(sessionId, 0, ControlMessage.Prefix.MATCHING, 0, 0, 0, 0),
         FeatureLevels.LATEST,
         frame);
     for (long field : new long[] {sessionId, 0, 0, 0, 0, batch.readableBytes()}) {

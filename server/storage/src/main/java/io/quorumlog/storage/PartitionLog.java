@@ -29,10 +29,22 @@ public interface PartitionLog extends ReadableLog {
    * Discards everything, including the caught-up epoch, and restarts the log at {@code
    * startOffset}. A damaged log keeps {@link Damage#LOST_TAIL} until it has caught up.
    */
-  void resetTo(long startOffset);
+  void resetTo(long earliestOffset, long startOffset);
 
-  /** Raises the start offset, to at most the high watermark. */
-  void advanceStartOffset(long startOffset);
+  default void resetTo(long startOffset) {
+    resetTo(startOffset, startOffset);
+  }
+
+  /**
+   * Raises the earliest offset and the start offset, each to at most the high watermark. The object
+   * store must have the records between them.
+   */
+  void advanceOffsets(long earliestOffset, long startOffset);
+
+  /** Deletes the records below {@code startOffset} in both tiers. */
+  default void advanceStartOffset(long startOffset) {
+    advanceOffsets(startOffset, startOffset);
+  }
 
   /**
    * Returns a start offset that keeps at least {@code retentionBytes} of committed batches, or all

@@ -16,7 +16,21 @@ public interface ReadableLog {
 
   int LISTED_PRODUCER_COUNT = 10_000;
 
+  /** Returns the first offset that this broker stores. */
   long getStartOffset();
+
+  /**
+   * Returns the first offset that has not been deleted, which clients know as the log start offset.
+   * The records from there to the start offset are only in the object store.
+   */
+  default long getEarliestOffset() {
+    return getStartOffset();
+  }
+
+  /** Returns the distance from the earliest offset to the start offset. */
+  default long getRemoteOffsetCount() {
+    return getStartOffset() - getEarliestOffset();
+  }
 
   /** Returns the offset that the next record gets. */
   long getEndOffset();
@@ -64,7 +78,10 @@ public interface ReadableLog {
   /** Returns the leader epoch of the last batch, or {@link #NO_EPOCH}. */
   int getLastEpoch();
 
-  /** Returns the leader epoch of the batch that contains {@code offset}, or {@link #NO_EPOCH}. */
+  /**
+   * Returns the leader epoch of the batch that contains {@code offset}, which may be remote, or
+   * {@link #NO_EPOCH}.
+   */
   int findEpochOfOffset(long offset);
 
   /**

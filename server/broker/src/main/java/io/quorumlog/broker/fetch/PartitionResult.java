@@ -66,7 +66,7 @@ record PartitionResult(
         Errors.NONE,
         log.getHighWatermark(),
         log.getStableOffset(),
-        log.getStartOffset(),
+        log.getEarliestOffset(),
         partition.listAbortedTransactions(log, records),
         records,
         divergingEpoch,

@@ -137,7 +137,7 @@ final class SessionPartition implements Replica.Listener {
 
   boolean hasUnreportedOffsets(ReadableLog log) {
     return log.getHighWatermark() != reportedHighWatermark
-        || log.getStartOffset() != reportedStartOffset;
+        || log.getEarliestOffset() != reportedStartOffset;
   }
 
   void markReported(PartitionResult result) {

@@ -113,7 +113,7 @@ public final class DeleteRecordsHandler {
       long startOffset =
           Math.max(
               offset == HIGH_WATERMARK_OFFSET ? highWatermark : offset,
-              leader.getLog().getStartOffset());
+              leader.getLog().getEarliestOffset());
       try {
         leader.deleteRecordsBefore(
             startOffset,

@@ -118,7 +118,7 @@ final class PartitionAppend implements Replica.AppendCallback {
   void submitToLeader(Replica leader, ByteBuffer batch) {
     leaderEpoch = leader.getLeaderEpoch();
     topicId = leader.getPartitionId().topicId();
-    logStartOffset = leader.getLog().getStartOffset();
+    logStartOffset = leader.getLog().getEarliestOffset();
     try {
       leader.appendBatch(Unpooled.wrappedBuffer(batch), this);
     } catch (RuntimeException | StackOverflowError e) {

@@ -100,7 +100,7 @@ public final class BrokerReporter implements ConnectionHandler {
         partitions.add(
             new LedPartition(
                 partitionId,
-                log.getStartOffset(),
+                log.getEarliestOffset(),
                 log.getStableOffset(),
                 log.getHighWatermark(),
                 log.getOpenTransactionAgeMillis()));

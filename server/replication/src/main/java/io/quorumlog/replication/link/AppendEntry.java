@@ -12,16 +12,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * entry = session id, from offset, high watermark - from offset, start offset,
- *         tombstone horizon, size, batches
+ *         [earliest offset,] tombstone horizon, size, batches
  * </pre>
  *
- * <p>The from offset is the end offset that the follower's log must have.
+ * <p>The from offset is the end offset that the follower's log must have. The earliest offset is
+ * present if it lies below the start offset, which is then negated.
  */
 public final class AppendEntry {
   public long sessionId;
   public long fromOffset;
   public long highWatermark;
   public long startOffset;
+  public long earliestOffset;
   public long tombstoneHorizon;
 
   /** Valid only as long as the frame is. */
@@ -33,7 +35,10 @@ public final class AppendEntry {
     Varints.writeLong(output, sessionId);
     Varints.writeLong(output, fromOffset);
     Varints.writeLong(output, log.getHighWatermark() - fromOffset);
-    Varints.writeLong(output, log.getStartOffset());
+    if (log.getRemoteOffsetCount() > 0) {
+      Varints.writeLong(output, -log.getStartOffset());
+    }
+    Varints.writeLong(output, log.getEarliestOffset());
     Varints.writeLong(output, log.getTombstoneHorizon());
     Varints.writeLong(output, slice == null ? 0 : slice.getSizeBytes());
     if (slice != null) {
@@ -45,7 +50,9 @@ public final class AppendEntry {
     sessionId = Varints.readLong(input);
     fromOffset = Varints.readLong(input);
     highWatermark = fromOffset + Varints.readLong(input);
-    startOffset = Varints.readLong(input);
+    long signedStartOffset = Varints.readLong(input);
+    startOffset = Math.abs(signedStartOffset);
+    earliestOffset = signedStartOffset < 0 ? Varints.readLong(input) : startOffset;
     tombstoneHorizon = Varints.readLong(input);
     int sizeBytes = Varints.readLength(input);
     // A leader's batches have this class too, so the JIT inlines the log's many header reads.

@@ -1,6 +1,8 @@
 package io.quorumlog.replication.link;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import java.util.List;
@@ -9,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The messages that set up and end a session: one partition's replication from a leader to a
- * follower, in one leader epoch and over one connection. The leader chooses the session id.
+ * follower, in one leader epoch and over one connection. The leader chooses the session id. A
+ * {@code remoteOffsetCount} is the distance from the earliest offset to the start offset beside it.
  */
 public sealed interface ControlMessage {
   WireCodec<ControlMessage> CODEC = WireCodec.forType(ControlMessage.class);
@@ -39,7 +42,15 @@ public sealed interface ControlMessage {
   }
 
   /** The end of a log, the leader epoch of its last batch, and its start offset. */
-  record LogEnd(int lastEpoch, long endOffset, long startOffset) {}
+  record LogEnd(
+      int lastEpoch,
+      long endOffset,
+      long startOffset,
+      @Since(FeatureLevels.REMOTE_STORAGE) long remoteOffsetCount) {
+    public long getEarliestOffset() {
+      return startOffset - remoteOffsetCount;
+    }
+  }
 
   /**
    * From a follower: its log contains the direct start of an {@link Open}, so it takes all the
@@ -68,8 +79,13 @@ public sealed interface ControlMessage {
       boolean unreadable,
       boolean patching,
       boolean damaged,
-      boolean needsSnapshot)
-      implements ControlMessage {}
+      boolean needsSnapshot,
+      @Since(FeatureLevels.REMOTE_STORAGE) long remoteOffsetCount)
+      implements ControlMessage {
+    public long getEarliestOffset() {
+      return startOffset - remoteOffsetCount;
+    }
+  }
 
   /**
    * From a leader that has no batches of the reported epoch: asks about an earlier one (KIP-279).
@@ -97,7 +113,8 @@ public sealed interface ControlMessage {
       long startOffset,
       long matchOffset,
       long snapshotOffset,
-      int snapshotLevel)
+      int snapshotLevel,
+      @Since(FeatureLevels.REMOTE_STORAGE) long remoteOffsetCount)
       implements ControlMessage {
     public static final long NO_SNAPSHOT = -1;
 
@@ -107,8 +124,22 @@ public sealed interface ControlMessage {
         Prefix prefix,
         long caughtUpOffset,
         long startOffset,
-        long matchOffset) {
-      this(sessionId, offset, prefix, caughtUpOffset, startOffset, matchOffset, NO_SNAPSHOT, 0);
+        long matchOffset,
+        long remoteOffsetCount) {
+      this(
+          sessionId,
+          offset,
+          prefix,
+          caughtUpOffset,
+          startOffset,
+          matchOffset,
+          NO_SNAPSHOT,
+          0,
+          remoteOffsetCount);
+    }
+
+    public long getEarliestOffset() {
+      return startOffset - remoteOffsetCount;
     }
 
     /** The follower has not caught up while its state is ahead of its log. */
@@ -121,7 +152,8 @@ public sealed interface ControlMessage {
           startOffset,
           matchOffset,
           newSnapshotOffset,
-          featureLevel);
+          featureLevel,
+          remoteOffsetCount);
     }
   }
 
@@ -174,7 +206,8 @@ public sealed interface ControlMessage {
       long startOffset,
       int latestEpoch,
       long tombstoneHorizon,
-      byte[] batches)
+      byte[] batches,
+      @Since(FeatureLevels.REMOTE_STORAGE) long remoteOffsetCount)
       implements ControlMessage {}
 
   /**

@@ -462,7 +462,11 @@ final class FollowerProgress implements Follower, PeerReplica {
     ReadableLog log = leader.getLog();
     return hasHadSession || !isInMaximalIsr() || log.getLastEpoch() == leader.getLeaderEpoch()
         ? null
-        : new ControlMessage.LogEnd(log.getLastEpoch(), log.getEndOffset(), log.getStartOffset());
+        : new ControlMessage.LogEnd(
+            log.getLastEpoch(),
+            log.getEndOffset(),
+            log.getStartOffset(),
+            log.getRemoteOffsetCount());
   }
 
   private boolean isLive() {

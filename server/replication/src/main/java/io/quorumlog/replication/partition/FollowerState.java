@@ -63,7 +63,8 @@ final class FollowerState implements ReceiveSession {
               ControlMessage.Prefix.MATCHING,
               offset,
               directStart.startOffset(),
-              offset));
+              offset,
+              directStart.remoteOffsetCount()));
     } else {
       link.sendControl(position);
     }
@@ -90,6 +91,7 @@ final class FollowerState implements ReceiveSession {
     boolean hasSnapshot = start.snapshotOffset() != ControlMessage.Start.NO_SNAPSHOT;
     if (started
         || offset < 0
+        || start.getEarliestOffset() < 0
         || start.snapshotLevel() > FeatureLevels.LATEST
         || offset > start.caughtUpOffset()
         || (hasSnapshot
@@ -137,14 +139,14 @@ final class FollowerState implements ReceiveSession {
     }
     if (mustDiscardLog) {
       environment.runtime().countEvent("replication.log_discarded");
-      discardLog(0);
+      discardLog(0, 0);
       return;
     }
     if (repair
         || (!matching && log.getHighWatermark() < offset)
         // Its epochs and producers below the offset may be those of another history.
         || (mayHaveDiverged && start.matchOffset() < offset)) {
-      replica.resetLog(offset);
+      replica.resetLog(start.getEarliestOffset(), offset);
     } else if (offset < log.getEndOffset()) {
       replica.truncateLog(offset);
     }
@@ -225,7 +227,7 @@ final class FollowerState implements ReceiveSession {
     if (isPausedCopy && environment.store().isDiskNearlyFull() && log.getSizeBytes() > 0) {
       // The replicas that are in sync need the space, and the leader has these records.
       environment.runtime().countEvent("replication.unfinished_copy_discarded");
-      discardLog(entry.startOffset);
+      discardLog(entry.earliestOffset, entry.startOffset);
       return;
     }
     if ((isPausedCopy || environment.store().isDiskFull())
@@ -239,7 +241,7 @@ final class FollowerState implements ReceiveSession {
     }
     if (!adoptTombstoneHorizon(entry.tombstoneHorizon)) {
       environment.runtime().countEvent("replication.missed_tombstones");
-      discardLog(entry.startOffset);
+      discardLog(entry.earliestOffset, entry.startOffset);
       return;
     }
     if (log.needsSnapshotBefore(entry.batches)) {
@@ -298,10 +300,10 @@ final class FollowerState implements ReceiveSession {
   }
 
   /** Empties the log and ends the session, so that the leader starts another. */
-  private void discardLog(long startOffset) {
+  private void discardLog(long earliestOffset, long startOffset) {
     // The first reset drops the caught-up epoch, which an empty log must not claim.
-    log.resetTo(startOffset);
-    replica.resetLog(startOffset);
+    log.resetTo(earliestOffset, startOffset);
+    replica.resetLog(earliestOffset, startOffset);
     replica.stopFollowing(false);
   }
 
@@ -311,10 +313,7 @@ final class FollowerState implements ReceiveSession {
       replica.reviewFollowerReads();
     }
     replica.advanceHighWatermark(Math.min(entry.highWatermark, log.getEndOffset()));
-    long startOffset = Math.min(entry.startOffset, log.getHighWatermark());
-    if (startOffset > log.getStartOffset()) {
-      log.advanceStartOffset(startOffset);
-    }
+    log.advanceOffsets(entry.earliestOffset, entry.startOffset);
   }
 
   /**

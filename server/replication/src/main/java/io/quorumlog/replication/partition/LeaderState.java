@@ -63,7 +63,10 @@ public final class LeaderState implements PartitionLeader {
   /** No acknowledgement of an earlier leader lies above it. */
   private long takeoverOffset;
 
-  /** No deletion that this leader has acknowledged lies above it. */
+  /**
+   * No deletion that this leader has acknowledged lies above it. Like every synced start offset, it
+   * is a {@link PartitionLog#getEarliestOffset}.
+   */
   private long committedStartOffset;
 
   /** The end of the last successful tail verification, which expires once that offset commits. */
@@ -142,12 +145,12 @@ public final class LeaderState implements PartitionLeader {
   }
 
   /** Raises the offsets to those of a follower with the same records below its high watermark. */
-  void adoptOffsets(long startOffset, long highWatermark) {
+  void adoptOffsets(long earliestOffset, long startOffset, long highWatermark) {
     if (replica.advanceHighWatermark(highWatermark)) {
       followers.forEach(FollowerProgress::sendHighWatermark);
     }
-    if (startOffset > log.getStartOffset()) {
-      log.advanceStartOffset(startOffset);
+    if (startOffset > log.getStartOffset() || earliestOffset > log.getEarliestOffset()) {
+      log.advanceOffsets(earliestOffset, startOffset);
       environment.runtime().countEvent("replication.start_offset_adopted");
       replicateMutation();
     }
@@ -469,10 +472,8 @@ public final class LeaderState implements PartitionLeader {
     } else if (waiting.getCount() >= environment.config().maxWaitingAppends()) {
       callback.accept(Errors.REQUEST_TIMED_OUT);
     } else {
-      if (startOffset > log.getStartOffset()) {
-        log.advanceStartOffset(startOffset);
-      }
-      waiting.addDeletion(log.getStartOffset(), log.getEndOffset(), callback);
+      log.advanceStartOffset(startOffset);
+      waiting.addDeletion(log.getEarliestOffset(), log.getEndOffset(), callback);
       replicateMutation();
       // If nothing is unsynced, no sync notification follows.
       services.localSyncs().handleSync();
@@ -489,9 +490,10 @@ public final class LeaderState implements PartitionLeader {
    * Raises the start offset for retention. It does so below the minimum ISR too, because followers
    * with full disks rejoin only once space is freed.
    */
-  public void expireRecordsBefore(long startOffset) {
-    if (Math.min(startOffset, log.getHighWatermark()) > log.getStartOffset()) {
-      log.advanceStartOffset(startOffset);
+  void expireRecordsBefore(long earliestOffset, long startOffset) {
+    if (Math.min(startOffset, log.getHighWatermark()) > log.getStartOffset()
+        || Math.min(earliestOffset, log.getHighWatermark()) > log.getEarliestOffset()) {
+      log.advanceOffsets(earliestOffset, Math.max(earliestOffset, startOffset));
       environment.runtime().countEvent("replication.records_expired");
       replicateMutation();
     }

@@ -29,7 +29,8 @@ public final class LocalSyncQueue {
   void trackMutation(LeaderState leader) {
     ReadableLog log = leader.getLog();
     entries.add(
-        new Entry(store.getAppendedPosition(), leader, log.getStartOffset(), log.getEndOffset()));
+        new Entry(
+            store.getAppendedPosition(), leader, log.getEarliestOffset(), log.getEndOffset()));
     scheduler.requestSync();
   }
 

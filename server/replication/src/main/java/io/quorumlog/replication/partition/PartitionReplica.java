@@ -214,11 +214,16 @@ public final class PartitionReplica implements Replica {
     return listeners.addListener(listener);
   }
 
-  /** Applies retention, if this replica leads. */
-  public void expireRecordsBefore(long startOffset) {
+  @Override
+  public void expireRecordsBefore(long earliestOffset, long startOffset) {
     if (leader != null && leader.isServing()) {
-      leader.expireRecordsBefore(startOffset);
+      leader.expireRecordsBefore(earliestOffset, startOffset);
     }
+  }
+
+  @Override
+  public long getCommittedEarliestOffset() {
+    return leader == null ? 0 : leader.getCommittedStartOffset();
   }
 
   public PartitionState getState() {
@@ -343,12 +348,12 @@ public final class PartitionReplica implements Replica {
     environment.runtime().countEvent("replication.log_truncated");
   }
 
-  void resetLog(long startOffset) {
+  void resetLog(long earliestOffset, long startOffset) {
     stopRepair();
     closeDeposedLeader();
 
     int caughtUpEpoch = log.getCaughtUpEpoch();
-    log.resetTo(startOffset);
+    log.resetTo(earliestOffset, startOffset);
     hasFailedTailRead = false;
     if (log.getDamage() == PartitionLog.Damage.NONE) {
       // Only records that the leader has deleted are gone, so the log must not rank lower in an

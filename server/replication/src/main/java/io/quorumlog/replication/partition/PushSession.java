@@ -241,7 +241,8 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     follower.handlePosition(position);
     state = State.PROBING;
     if (Reconciliation.sharesCommittedRecords(log, position, follower.isElectable())) {
-      leader.adoptOffsets(position.startOffset(), position.highWatermark());
+      leader.adoptOffsets(
+          position.getEarliestOffset(), position.startOffset(), position.highWatermark());
     }
     ControlMessage answer = Reconciliation.answerPosition(log, position);
     if (!(answer instanceof ControlMessage.Start start)) {
@@ -274,7 +275,8 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
                     ControlMessage.Prefix.UNREADABLE,
                     log.getEndOffset(),
                     log.getStartOffset(),
-                    repairMatchOffset),
+                    repairMatchOffset,
+                    log.getRemoteOffsetCount()),
                 /* isSnapshotRequested= */ false));
   }
 
@@ -335,9 +337,9 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     if (slice != null) {
       sentOffset = slice.getEndOffset();
     }
-    if (ackNeeded || slice != null || sentStartOffset != log.getStartOffset()) {
+    if (ackNeeded || slice != null || sentStartOffset != log.getEarliestOffset()) {
       ackNeeded = false;
-      sentStartOffset = log.getStartOffset();
+      sentStartOffset = log.getEarliestOffset();
       unackedEntryCount++;
       link.getPushStream().trackEntry(this, sentStartOffset, sentOffset);
     }

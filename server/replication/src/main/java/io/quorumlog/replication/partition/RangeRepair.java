@@ -110,6 +110,7 @@ public final class RangeRepair {
     PartitionLog log = replica == null ? null : replica.getLog();
     long offset = request.offset();
     long startOffset = log == null ? 0 : log.getStartOffset();
+    long remoteOffsetCount = log == null ? 0 : log.getRemoteOffsetCount();
     int latestEpoch = log == null ? ReadableLog.NO_EPOCH : Reconciliation.getLatestEpoch(log);
     long horizon = log == null ? 0 : log.getTombstoneHorizon();
     Consumer<@Nullable LogSlice> responder =
@@ -122,7 +123,13 @@ public final class RangeRepair {
           }
           callback.accept(
               new ControlMessage.RangeData(
-                  request.partitionId(), offset, startOffset, latestEpoch, horizon, batches));
+                  request.partitionId(),
+                  offset,
+                  startOffset,
+                  latestEpoch,
+                  horizon,
+                  batches,
+                  remoteOffsetCount));
         };
     if (log == null || offset < startOffset || offset >= log.getEndOffset()) {
       responder.accept(null);
@@ -208,8 +215,8 @@ public final class RangeRepair {
     responseTimer.cancel();
     responseTimer = null;
     if (replica.sharesHistory(data.latestEpoch())) {
-      // Only a leader raises a start offset, so the records below the peer's have been deleted.
-      log.advanceStartOffset(data.startOffset());
+      // Only a leader raises a start offset, so the records below the peer's are deleted or remote.
+      log.advanceOffsets(data.startOffset() - data.remoteOffsetCount(), data.startOffset());
     }
     if (requestOffset < log.getStartOffset() || offset >= log.getEndOffset()) {
       readNextRange();

@@ -31,7 +31,8 @@ final class Reconciliation {
         log.getDamage() == PartitionLog.Damage.UNREADABLE_RANGE,
         replica.isPatching(),
         log.getDamage() != PartitionLog.Damage.NONE,
-        log.needsSnapshot());
+        log.needsSnapshot(),
+        log.getRemoteOffsetCount());
   }
 
   /**
@@ -56,7 +57,8 @@ final class Reconciliation {
         isMatching ? ControlMessage.Prefix.MATCHING : ControlMessage.Prefix.UNKNOWN,
         log.getEndOffset(),
         log.getStartOffset(),
-        comparable && position.leaderEpoch() != ReadableLog.NO_EPOCH ? matchOffset : 0);
+        comparable && position.leaderEpoch() != ReadableLog.NO_EPOCH ? matchOffset : 0,
+        log.getRemoteOffsetCount());
   }
 
   /**
@@ -89,6 +91,7 @@ final class Reconciliation {
         && position.leaderEpoch() == leaderEnd.lastEpoch()
         && position.endOffset() >= leaderEnd.endOffset()
         && position.startOffset() <= leaderEnd.startOffset()
+        && position.getEarliestOffset() <= leaderEnd.getEarliestOffset()
         // Without an epoch, nothing proves that the state of the deleted batches is the same.
         && (position.leaderEpoch() != ReadableLog.NO_EPOCH || position.endOffset() == 0);
   }

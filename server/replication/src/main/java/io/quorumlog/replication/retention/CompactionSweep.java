@@ -156,7 +156,8 @@ public final class CompactionSweep {
   private ReplicaTraversal.Visitor createVisitor() {
     ClockRange now = retentionClock.getRange(peers);
     return (replica, config) -> {
-      if (config.compactionEnabled()) {
+      // A remote record would outlive its tombstone.
+      if (config.compactionEnabled() && replica.getLog().getRemoteOffsetCount() == 0) {
         checkReplica(replica, config, now);
       }
       return true;

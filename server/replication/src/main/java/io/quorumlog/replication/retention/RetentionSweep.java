@@ -76,7 +76,10 @@ public final class RetentionSweep {
         .findExpiredOffset(
             nowMillis - config.retentionMillis(),
             offset -> {
-              addExpiry(replica, leaderEpoch, config, offset);
+              // A remote record may be younger than the local ones, so the storage tier decides.
+              if (replica.getLog().getRemoteOffsetCount() == 0) {
+                addExpiry(replica, leaderEpoch, config, offset);
+              }
               traversal.resumeTraversal();
             });
     return false;
@@ -91,7 +94,7 @@ public final class RetentionSweep {
           leaderEpoch,
           currentConfig -> {
             if (currentConfig.equals(config)) {
-              replica.expireRecordsBefore(startOffset);
+              replica.expireRecordsBefore(startOffset, startOffset);
             }
           });
     }

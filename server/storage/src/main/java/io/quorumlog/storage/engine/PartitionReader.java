@@ -6,11 +6,12 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
+import io.quorumlog.storage.TimestampScan;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.segment.SharedSlice;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.TailIndex;
-import io.quorumlog.storage.state.TimestampScan;
+import io.quorumlog.storage.state.TimestampScans;
 import io.quorumlog.storage.wal.WalBuffer;
 import java.io.IOException;
 import java.util.function.BiConsumer;
@@ -229,7 +230,7 @@ final class PartitionReader {
       return;
     }
     searchTimestamp(
-        TimestampScan.forTimestamp(state, cutoffMillis),
+        TimestampScans.forTimestamp(state, cutoffMillis),
         result -> {
           if (result instanceof TimestampSearch.Failed) {
             callback.accept(0);
@@ -269,7 +270,7 @@ final class PartitionReader {
       return;
     }
     searchTimestamp(
-        TimestampScan.forDatedRecord(state, probeOffset),
+        TimestampScans.forDatedRecord(state, probeOffset),
         state.hasUnreadableRange()
             ? new TimestampSearch.Found(probeOffset, 0, ReadableLog.NO_EPOCH)
             : new TimestampSearch.Failed(),

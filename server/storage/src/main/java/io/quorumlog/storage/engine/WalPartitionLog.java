@@ -22,7 +22,7 @@ import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.RetentionLimits;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.TailIndex;
-import io.quorumlog.storage.state.TimestampScan;
+import io.quorumlog.storage.state.TimestampScans;
 import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.storage.wal.WriteAheadLog;
 import java.util.List;
@@ -106,6 +106,11 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
+  public long getEarliestOffset() {
+    return state.getEarliestOffset();
+  }
+
+  @Override
   public long getEndOffset() {
     return state.endOffset;
   }
@@ -178,7 +183,7 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public int findEpochOfOffset(long offset) {
-    return offset < state.startOffset || offset >= state.endOffset
+    return offset < getEarliestOffset() || offset >= state.endOffset
         ? NO_EPOCH
         : state.epochs.findEpochOfOffset(offset);
   }
@@ -274,12 +279,12 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public void findOffsetByTimestamp(long timestampMillis, Consumer<TimestampSearch> callback) {
-    reader.searchTimestamp(TimestampScan.forTimestamp(state, timestampMillis), callback);
+    reader.searchTimestamp(TimestampScans.forTimestamp(state, timestampMillis), callback);
   }
 
   @Override
   public void findMaxTimestamp(Consumer<TimestampSearch> callback) {
-    reader.searchTimestamp(TimestampScan.forMaximum(state), callback);
+    reader.searchTimestamp(TimestampScans.forMaximum(state), callback);
   }
 
   @Override
@@ -398,9 +403,10 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
-  public void resetTo(long startOffset) {
+  public void resetTo(long earliestOffset, long startOffset) {
     // The offsets of a queued request may belong to other records from now on.
     cancelCompaction();
+    storeEarliestOffset(earliestOffset, startOffset);
     applyMutation(WalEntry.Type.RESET, startOffset);
     resetPosition = wal.getAppendedPosition();
     loggedHighWatermark = startOffset;
@@ -410,10 +416,23 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
-  public void advanceStartOffset(long startOffset) {
-    long boundedOffset = Math.min(startOffset, state.highWatermark);
+  public void advanceOffsets(long earliestOffset, long startOffset) {
+    long boundedOffset = Math.max(state.startOffset, Math.min(startOffset, state.highWatermark));
+    storeEarliestOffset(
+        Math.clamp(earliestOffset, getEarliestOffset(), boundedOffset), boundedOffset);
     if (boundedOffset > state.startOffset) {
       applyMutation(WalEntry.Type.START_OFFSET, boundedOffset);
+    }
+  }
+
+  /** Must precede the entry that sets {@code startOffset}. */
+  private void storeEarliestOffset(long earliestOffset, long startOffset) {
+    if (state.remoteStartOffset == LogState.NO_REMOTE_START
+        ? earliestOffset < startOffset
+        : earliestOffset != state.remoteStartOffset) {
+      // Remote records prove that level, which this broker's metadata may not have reached yet.
+      store.raiseFeatureLevel(FeatureLevels.REMOTE_STORAGE);
+      applyMutation(WalEntry.Type.REMOTE_START_OFFSET, earliestOffset);
     }
   }
 

@@ -52,9 +52,20 @@ public final class LogState {
       @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) @Nullable SnapshotState snapshot,
       @Since(FeatureLevels.STORES_STATE_SNAPSHOTS) TransactionTable.@Nullable Stored transactions,
       @Since(value = FeatureLevels.STORES_UNREADABLE_RANGES, ignorable = true)
-          List<OffsetRange> unreadableRanges) {}
+          List<OffsetRange> unreadableRanges,
+      @Since(value = FeatureLevels.REMOTE_STORAGE, defaultValue = NO_REMOTE_START)
+          long remoteStartOffset) {}
+
+  public static final long NO_REMOTE_START = -1;
 
   public long startOffset;
+
+  /**
+   * The earliest offset, or {@link #NO_REMOTE_START} if the log has never had remote records. It is
+   * written before the start offset changes, so that no prefix of the WAL deletes remote records.
+   */
+  public long remoteStartOffset = NO_REMOTE_START;
+
   public long endOffset;
   public long highWatermark;
   public int caughtUpEpoch = ReadableLog.NO_EPOCH;
@@ -105,6 +116,7 @@ public final class LogState {
   public static LogState fromStored(Stored stored) {
     LogState state = new LogState();
     state.startOffset = stored.startOffset();
+    state.remoteStartOffset = stored.remoteStartOffset();
     state.endOffset = stored.endOffset();
     state.highWatermark = stored.highWatermark();
     state.caughtUpEpoch = stored.caughtUpEpoch();
@@ -151,7 +163,15 @@ public final class LogState {
         lastGapEndOffset,
         snapshot.equals(SnapshotState.NONE) ? null : snapshot,
         transactions == null ? null : transactions.toStored(),
-        unreadable.hasUnlocatedDamage() ? List.of() : unreadable.ranges());
+        unreadable.hasUnlocatedDamage() ? List.of() : unreadable.ranges(),
+        remoteStartOffset);
+  }
+
+  /** See {@link ReadableLog#getEarliestOffset}. */
+  public long getEarliestOffset() {
+    return remoteStartOffset == NO_REMOTE_START
+        ? startOffset
+        : Math.min(remoteStartOffset, startOffset);
   }
 
   /** See {@link PartitionLog#hasUnreadableRange}. */
@@ -335,8 +355,12 @@ public final class LogState {
       case START_OFFSET -> {
         startOffset = value;
         highWatermark = Math.max(highWatermark, value);
-        epochs.removeBefore(value);
+        epochs.removeBefore(getEarliestOffset());
         tail.removeFirst(tail.findBatch(value));
+      }
+      case REMOTE_START_OFFSET -> {
+        remoteStartOffset = value;
+        epochs.removeBefore(getEarliestOffset());
       }
       case CAUGHT_UP_EPOCH -> {
         caughtUpEpoch = (int) value;

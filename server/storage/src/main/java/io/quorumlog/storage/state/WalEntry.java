@@ -51,6 +51,8 @@ public final class WalEntry {
     UNREADABLE_OFFSETS(24),
     /** Removes a range, in the layout of {@link #UNREADABLE_OFFSETS}. */
     REPAIRED_OFFSETS(25),
+    /** The value is the {@link LogState#remoteStartOffset}. */
+    REMOTE_START_OFFSET(40),
     /**
      * The value is the feature level of the later entries and files. A release without that level
      * stops here.

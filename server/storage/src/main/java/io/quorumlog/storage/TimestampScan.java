@@ -1,8 +1,7 @@
-package io.quorumlog.storage.state;
+package io.quorumlog.storage;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
-import io.quorumlog.storage.RecordReader;
 import java.io.IOException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -21,35 +20,17 @@ public final class TimestampScan {
     this.seeksMaximum = seeksMaximum;
   }
 
-  /** Returns a search for the first record of {@code log} at or after {@code timestampMillis}. */
-  public static TimestampScan forTimestamp(LogState log, long timestampMillis) {
-    return new TimestampScan(log.startOffset, timestampMillis, false);
-  }
-
-  /** Returns a search for the first record at or after {@code fromOffset} that has a timestamp. */
-  public static TimestampScan forDatedRecord(LogState log, long fromOffset) {
-    return new TimestampScan(Math.max(log.startOffset, fromOffset), 0, false);
+  /** Returns a search for the first record at or after both arguments. */
+  public static TimestampScan forTimestamp(long startOffset, long timestampMillis) {
+    return new TimestampScan(startOffset, timestampMillis, false);
   }
 
   /**
-   * Returns a search for the first record with the largest timestamp. The indexes give a lower
-   * bound only, because the maximum of a range that contains the start offset may lie below that
-   * offset.
+   * Returns a search for the first record with the largest timestamp, which must be at least {@code
+   * lowerBoundMillis}.
    */
-  public static TimestampScan forMaximum(LogState log) {
-    long lowerBoundMillis = 0;
-    for (Extent extent : log.extents) {
-      if (isRetained(log, extent.startOffset())) {
-        lowerBoundMillis = Math.max(lowerBoundMillis, extent.maxTimestampMillis());
-      }
-    }
-    int committedCount = log.tail.findBatch(log.highWatermark);
-    for (int index = 0; index < committedCount; index++) {
-      if (isRetained(log, log.tail.getPreviousEndOffset(index))) {
-        lowerBoundMillis = Math.max(lowerBoundMillis, log.tail.getMaxTimestamp(index));
-      }
-    }
-    return new TimestampScan(log.startOffset, lowerBoundMillis, true);
+  public static TimestampScan forMaximum(long startOffset, long lowerBoundMillis) {
+    return new TimestampScan(startOffset, lowerBoundMillis, true);
   }
 
   /**
@@ -78,11 +59,6 @@ public final class TimestampScan {
       }
       batchIndex += batch.sizeInBytes();
     }
-  }
-
-  /** A range that begins at the start offset may hold a batch that begins below it. */
-  private static boolean isRetained(LogState log, long rangeStartOffset) {
-    return log.startOffset == 0 || rangeStartOffset > log.startOffset;
   }
 
   private void scanRecords(RecordBatch batch, ByteBuf batchBytes) {
