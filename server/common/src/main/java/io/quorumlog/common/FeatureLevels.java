@@ -33,6 +33,9 @@ public final class FeatureLevels {
   /** The lowest level at which a group's record holds each distinct list of topic names once. */
   public static final int SHARES_TOPIC_LISTS = 6;
 
+  /** The lowest level at which a node may have several data directories: see {@link BrokerIds}. */
+  public static final int SEVERAL_DIRECTORIES = 7;
+
   /** The lowest level with transactions. */
   public static final int TRANSACTIONS = 6;
 

@@ -1,6 +1,8 @@
 package io.quorumlog.controllerclient;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.ClientListener;
@@ -72,7 +74,13 @@ final class Registrar {
     this.internalEndpoint =
         NodeSettings.getAdvertisedEndpoint(settings, NodeSettings.INTERNAL_LISTENER);
     this.rack = settings.get(NodeSettings.RACK);
-    this.supportedLevels = NodeSettings.getSupportedLevels(settings);
+    FeatureRange levels = NodeSettings.getSupportedLevels(settings);
+    // A controller of an earlier release would put several replicas of a partition on one node.
+    this.supportedLevels =
+        BrokerIds.isDerived(settings.get(NodeSettings.NODE_ID))
+            ? new FeatureRange(
+                Math.max(levels.minLevel(), FeatureLevels.SEVERAL_DIRECTORIES), levels.maxLevel())
+            : levels;
     this.duplicateIdTimeoutNanos = settings.get(SessionSettings.DUPLICATE_ID_TIMEOUT).toNanos();
     if (settings.get(NodeSettings.VOTERS).containsKey(identity.nodeId())) {
       throw new StartupException(

@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.BrokerIds;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,23 @@ public record PartitionState(
 
   public boolean isInSync(int brokerId) {
     return (isrMask & getReplicaBit(brokerId)) != 0;
+  }
+
+  /**
+   * Returns on how many nodes the replicas of {@code mask} are, which is what the min ISR counts.
+   * Two replicas share a node only while a reassignment moves one between its directories.
+   */
+  public int countNodes(int mask) {
+    int distinctMask = mask;
+    for (int index = 1; reassignment != null && index < replicas.length; index++) {
+      for (int earlierIndex = 0; earlierIndex < index; earlierIndex++) {
+        if ((mask & (1 << earlierIndex)) != 0
+            && BrokerIds.haveSameNode(replicas[index], replicas[earlierIndex])) {
+          distinctMask &= ~(1 << index);
+        }
+      }
+    }
+    return Integer.bitCount(distinctMask);
   }
 
   /** Returns the broker ids that {@code mask} selects, in replica order. */

@@ -81,7 +81,7 @@ public final class RecoveryStates {
     RecoveryStates result = this;
     for (int index = 0; index < topic.getPartitionCount() && result.hasCommitBounds(); index++) {
       PartitionState state = topic.getPartition(index);
-      if (Integer.bitCount(state.isrMask()) >= topic.getConfig().getEffectiveMinIsr(state)) {
+      if (state.countNodes(state.isrMask()) >= topic.getConfig().getEffectiveMinIsr(state)) {
         result = result.dropCommitBound(topic.getId(), index);
       }
     }

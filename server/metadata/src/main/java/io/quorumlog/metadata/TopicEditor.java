@@ -86,7 +86,8 @@ final class TopicEditor {
 
   /** Returns whether the ISR of {@code change} is large enough to commit. */
   boolean reachesMinIsr(PartitionChange change) {
-    return Integer.bitCount(change.isrMask()) >= config.getEffectiveMinIsr(getPartition(change));
+    PartitionState state = getPartition(change);
+    return state.countNodes(change.isrMask()) >= config.getEffectiveMinIsr(state);
   }
 
   void changeReplicas(ChangeReplicas record, LeaderEpochRule epochRule) {

@@ -33,6 +33,10 @@ public abstract class NodeCommand implements Callable<Integer> {
           "Prints whether each key is applied, ignored or refused, and starts nothing. The exit status is 1 if a key is refused.")
   private boolean checksOnly;
 
+  /** Set by {@link DirectorySupervisor} for each of its processes. */
+  @Option(names = DirectorySupervisor.INDEX_OPTION, hidden = true)
+  private @Nullable Integer directoryIndex;
+
   private final NodeRole role;
 
   NodeCommand(NodeRole role) {
@@ -69,7 +73,7 @@ public abstract class NodeCommand implements Callable<Integer> {
       System.out.println(report.formatReport());
       return report.hasRefusedKeys() ? 1 : 0;
     }
-    NodeProcess.runNode(role, configFile, overrides);
+    NodeProcess.runNode(role, configFile, overrides, directoryIndex);
     return 0;
   }
 }

@@ -23,7 +23,7 @@ public final class NodeMain {
           && arguments[0].equals(role.toString())
           && arguments[1].equals("--config")
           && !arguments[2].startsWith("-")) {
-        NodeProcess.runNode(role, Path.of(arguments[2]), Map.of());
+        NodeProcess.runNode(role, Path.of(arguments[2]), Map.of(), null);
         return 0;
       }
     }

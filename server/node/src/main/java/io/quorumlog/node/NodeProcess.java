@@ -1,14 +1,20 @@
 package io.quorumlog.node;
 
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.node.config.ConfigReport;
+import io.quorumlog.node.config.DataDirectoryCheck;
+import io.quorumlog.node.config.DirectorySettings;
 import io.quorumlog.node.config.NodeConfigFiles;
 import io.quorumlog.node.logging.LoggingConfigurator;
 import io.quorumlog.runtime.system.AddressSpaceHolder;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,19 +28,24 @@ final class NodeProcess {
   /**
    * Runs a node until SIGTERM or SIGINT, which start a controlled shutdown and then end the
    * process.
+   *
+   * @param directoryIndex null unless this is one of the brokers of a {@link DirectorySupervisor}
    */
-  static void runNode(NodeRole role, @Nullable Path configFile, Map<String, String> overrides)
+  static void runNode(
+      NodeRole role,
+      @Nullable Path configFile,
+      Map<String, String> overrides,
+      @Nullable Integer directoryIndex)
       throws InterruptedException {
-    var startedNode = new AtomicReference<@Nullable RunningNode>();
-    var hook = new Thread(() -> shutDownNode(startedNode.get()), "shutdown");
+    // There is nothing to hand over during the start-up.
+    var shutdown = new AtomicReference<BooleanSupplier>(() -> true);
+    var hook = new Thread(() -> shutDownNode(Objects.requireNonNull(shutdown.get())), "shutdown");
     Runtime.getRuntime().addShutdownHook(hook);
     try {
-      startAndWatchNode(role, configFile, overrides, startedNode::set);
+      startAndWatchNode(role, configFile, overrides, directoryIndex, shutdown::set);
     } finally {
-      if (startedNode.get() == null) {
-        // The hook would replace the exit status of the failed start-up.
-        Runtime.getRuntime().removeShutdownHook(hook);
-      }
+      // The hook would replace the exit status of the failure.
+      Runtime.getRuntime().removeShutdownHook(hook);
     }
   }
 
@@ -42,11 +53,25 @@ final class NodeProcess {
       NodeRole role,
       @Nullable Path configFile,
       Map<String, String> overrides,
-      Consumer<RunningNode> onStarted)
+      @Nullable Integer directoryIndex,
+      Consumer<BooleanSupplier> onStarted)
       throws InterruptedException {
     ConfigReport report = ConfigReport.checkStart(role, configFile, overrides);
-    Settings settings = report.getSettings();
-    report.logRemarks();
+    UnaryOperator<Settings> selectDirectory =
+        all -> directoryIndex == null ? all : DirectorySettings.deriveSettings(all, directoryIndex);
+    Settings settings = selectDirectory.apply(report.getSettings());
+    if (directoryIndex == null) {
+      report.logRemarks();
+    } else {
+      DirectorySupervisor.exitWithSupervisor();
+      DataDirectoryCheck.requireDirectory(Path.of(settings.get(NodeSettings.LOG_DIRS)));
+    }
+    if (DirectorySettings.hasSeveralEntries(settings)) {
+      var supervisor = new DirectorySupervisor(settings, configFile, overrides);
+      onStarted.accept(supervisor::shutDown);
+      supervisor.superviseBrokers();
+      return;
+    }
     if (role == NodeRole.BROKER) {
       CompilerPriority.lowerOptimizerPriority();
     }
@@ -54,20 +79,21 @@ final class NodeProcess {
         new FileReloader(
             settings,
             () ->
-                ConfigReport.checkValues(role, NodeConfigFiles.mergeValues(configFile, overrides))
-                    .getSettings(),
+                selectDirectory.apply(
+                    ConfigReport.checkValues(
+                            role, NodeConfigFiles.mergeValues(configFile, overrides))
+                        .getSettings()),
             configFile);
     RunningNode node = RunningNode.start(role, settings);
-    onStarted.accept(node);
+    onStarted.accept(node::shutDown);
     AddressSpaceHolder.startHolder();
     ClassPreloader.preloadClasses(role);
     reloader.watchFiles(node);
   }
 
-  /** {@code node} is null during the start-up, when there is nothing to hand over. */
-  private static void shutDownNode(@Nullable RunningNode node) {
+  private static void shutDownNode(BooleanSupplier shutdown) {
     LOG.info("Shutting down");
-    boolean isComplete = node == null || node.shutDown();
+    boolean isComplete = shutdown.getAsBoolean();
     LOG.info(isComplete ? "Stopped" : "Stopped without completing the controlled shutdown");
     LoggingConfigurator.flushLogs();
     // Without this the exit status would be the signal's, which service managers report as a

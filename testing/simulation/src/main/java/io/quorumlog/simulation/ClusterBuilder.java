@@ -1,5 +1,6 @@
 package io.quorumlog.simulation;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.NodeIdentity;
@@ -41,6 +42,7 @@ public final class ClusterBuilder {
   private int initialBrokerCount = Integer.MAX_VALUE;
   private int rackCount;
   private int brokersPerHost = 1;
+  private int brokerNodeCount = Integer.MAX_VALUE;
 
   ClusterBuilder() {}
 
@@ -68,6 +70,15 @@ public final class ClusterBuilder {
 
   public ClusterBuilder brokerCount(int brokerCount) {
     this.brokerCount = brokerCount;
+    return this;
+  }
+
+  /**
+   * Makes the brokers after the first {@code count} further data directories of those, in turn.
+   * Each has its own process and disk, and the id that {@link BrokerIds} derives.
+   */
+  public ClusterBuilder brokerNodeCount(int count) {
+    brokerNodeCount = count;
     return this;
   }
 
@@ -116,7 +127,10 @@ public final class ClusterBuilder {
             .mapToObj(index -> createController(simulator, history, index))
             .toList();
     List<ClusterNode> brokers =
-        IntStream.rangeClosed(1, brokerCount)
+        IntStream.range(0, brokerCount)
+            .map(
+                index ->
+                    BrokerIds.deriveBrokerId(1 + index % brokerNodeCount, index / brokerNodeCount))
             .mapToObj(brokerId -> createBroker(simulator, history, brokerId))
             .toList();
     Topology topology = Topology.create(controllers, brokers, rackCount, brokersPerHost);
@@ -158,7 +172,7 @@ public final class ClusterBuilder {
         NodeIdentity.Role.BROKER,
         simulator.addMachine(host),
         createNodeSettings(brokerId, host)
-            .withValue("broker.rack", getRack(brokerId))
+            .withValue("broker.rack", getRack(BrokerIds.getNodeId(brokerId)))
             .withValue("listeners", listeners),
         history);
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -17,12 +18,15 @@ import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -142,7 +146,19 @@ public final class SimulatedCluster {
   }
 
   public ClusterNode getBroker(int brokerId) {
-    return brokers.get(brokerId - 1);
+    return BrokerIds.isDerived(brokerId)
+        ? brokers.stream().filter(broker -> broker.getId() == brokerId).findAny().orElseThrow()
+        : brokers.get(brokerId - 1);
+  }
+
+  /** Returns the first {@code count} of {@code brokerIds} that share no node. */
+  public static List<Integer> selectSeparateNodes(Stream<Integer> brokerIds, int count) {
+    Set<Integer> nodeIds = new HashSet<>();
+    return brokerIds.filter(id -> nodeIds.add(BrokerIds.getNodeId(id))).limit(count).toList();
+  }
+
+  public int drawBrokerId(RandomGenerator random) {
+    return brokers.get(random.nextInt(brokers.size())).getId();
   }
 
   /** Returns a client with connections of its own. */

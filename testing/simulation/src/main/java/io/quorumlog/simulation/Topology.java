@@ -1,5 +1,6 @@
 package io.quorumlog.simulation;
 
+import io.quorumlog.common.BrokerIds;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,10 +16,17 @@ public record Topology(List<List<ClusterNode>> racks, List<List<ClusterNode>> ho
     List<List<ClusterNode>> racks = new ArrayList<>();
     List<List<ClusterNode>> hosts = new ArrayList<>();
     for (int rackIndex = 0; rackIndex < Math.max(1, rackCount); rackIndex++) {
-      List<ClusterNode> rack = selectRackMembers(brokers, rackIndex, rackCount);
+      List<ClusterNode> rack =
+          selectRackMembers(
+              brokers.stream().filter(broker -> !BrokerIds.isDerived(broker.getId())).toList(),
+              rackIndex,
+              rackCount);
       for (int index = 0; index < rack.size(); index += brokersPerHost) {
-        hosts.add(List.copyOf(rack.subList(index, Math.min(index + brokersPerHost, rack.size()))));
+        hosts.add(
+            addDirectories(
+                rack.subList(index, Math.min(index + brokersPerHost, rack.size())), brokers));
       }
+      rack = new ArrayList<>(addDirectories(rack, brokers));
       rack.addAll(selectRackMembers(controllers, rackIndex, rackCount));
       racks.add(rack);
     }
@@ -32,6 +40,15 @@ public record Topology(List<List<ClusterNode>> racks, List<List<ClusterNode>> ho
   /** Returns the rack of the node at {@code nodeIndex} among the brokers or the controllers. */
   static int getRackIndex(int nodeIndex, int rackCount) {
     return nodeIndex % Math.max(1, rackCount);
+  }
+
+  /** Returns those of {@code brokers} that share a node with one of {@code members}. */
+  private static List<ClusterNode> addDirectories(
+      List<ClusterNode> members, List<ClusterNode> brokers) {
+    List<Integer> memberIds = members.stream().map(ClusterNode::getId).toList();
+    return brokers.stream()
+        .filter(broker -> BrokerIds.sharesNode(broker.getId(), memberIds))
+        .toList();
   }
 
   private static List<ClusterNode> selectRackMembers(

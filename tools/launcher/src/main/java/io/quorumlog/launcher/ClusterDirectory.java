@@ -67,12 +67,12 @@ public record ClusterDirectory(Path path) {
     return getNodeDirectory(nodeId).resolve("node.log");
   }
 
-  /** Returns the node's {@code log.dirs}, which an operator may have edited. */
+  /** Returns the first of the node's {@code log.dirs}, which an operator may have edited. */
   public Path getDataDirectory(int nodeId) {
     Path configFile = getConfigFile(nodeId);
     return configFile.resolveSibling(
         Files.exists(configFile)
-            ? readSettings(nodeId).get(NodeSettings.LOG_DIRS)
+            ? NodeSettings.getDataDirectories(readSettings(nodeId)).firstEntry().getValue()
             : NodePlan.DATA_DIRECTORY);
   }
 

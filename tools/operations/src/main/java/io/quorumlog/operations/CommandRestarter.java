@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.protocol.admin.ProcessInventory;
 import java.io.IOException;
@@ -32,8 +33,8 @@ final class CommandRestarter implements RollingRestart.Restarter {
     Map<Integer, Process> processesByNodeId = new TreeMap<>();
     for (int nodeId : new TreeSet<>(nodeIds)) {
       ProcessInventory.Node node = nodesById.get(nodeId);
-      if (node != null) {
-        processesByNodeId.put(nodeId, startCommand(node));
+      if (node != null && !processesByNodeId.containsKey(BrokerIds.getNodeId(nodeId))) {
+        processesByNodeId.put(BrokerIds.getNodeId(nodeId), startCommand(node));
       }
     }
     // No command may still run when the operator repeats or reverts the step.
@@ -54,7 +55,7 @@ final class CommandRestarter implements RollingRestart.Restarter {
     // A terminal's signals reach the command too, which would leave the node stopped.
     ProcessBuilder builder =
         new ProcessBuilder("sh", "-c", "trap '' INT HUP; " + command).inheritIO();
-    builder.environment().put("NODE_ID", Integer.toString(node.nodeId()));
+    builder.environment().put("NODE_ID", Integer.toString(BrokerIds.getNodeId(node.nodeId())));
     builder.environment().put("NODE_ROLE", node.isController() ? "controller" : "broker");
     builder.environment().put("NODE_HOST", node.host());
     return builder.start();

@@ -1,12 +1,16 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.protocol.admin.BrokerStatus;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,24 +22,34 @@ final class RestartBatches {
   private RestartBatches() {}
 
   /**
-   * Returns at least one of {@code candidates}, from their first rack.
+   * Returns at least one of {@code candidates}, from their first rack. The brokers of one node are
+   * selected together, and count as one.
    *
    * @param maxBrokerCount if not null, replaces the limit of one broker per cell
    */
   static Set<Integer> selectBatch(List<BrokerStatus> candidates, @Nullable Integer maxBrokerCount) {
     String rack = Collections.min(candidates, Comparator.comparing(BrokerStatus::rack)).rack();
+    Map<Integer, List<BrokerStatus>> brokersByNodeId =
+        candidates.stream()
+            .filter(broker -> broker.rack().equals(rack))
+            .collect(
+                Collectors.groupingBy(
+                    broker -> BrokerIds.getNodeId(broker.brokerId()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
     Set<Integer> brokerIds = new TreeSet<>();
     Set<Integer> cellIds = new HashSet<>();
-    for (BrokerStatus broker : candidates) {
+    for (List<BrokerStatus> node : brokersByNodeId.values()) {
       boolean isWithinLimit =
           maxBrokerCount == null
-              ? !cellIds.contains(broker.cellId())
-              : brokerIds.size() < maxBrokerCount;
+              ? node.stream().noneMatch(broker -> cellIds.contains(broker.cellId()))
+              : BrokerIds.countNodes(brokerIds) < maxBrokerCount;
       if (isWithinLimit
-          && broker.rack().equals(rack)
-          && Collections.disjoint(brokerIds, broker.peerIds())) {
-        brokerIds.add(broker.brokerId());
-        cellIds.add(broker.cellId());
+          && node.stream().allMatch(broker -> Collections.disjoint(brokerIds, broker.peerIds()))) {
+        for (BrokerStatus broker : node) {
+          brokerIds.add(broker.brokerId());
+          cellIds.add(broker.cellId());
+        }
       }
     }
     return brokerIds;

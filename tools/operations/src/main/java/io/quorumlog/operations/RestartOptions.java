@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Lists;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterDirectory;
@@ -92,7 +93,10 @@ final class RestartOptions {
     Set<Integer> remoteIds =
         inventory.selectIds(
             node -> nodeIds.isEmpty() ? node.isActive() : nodeIds.contains(node.nodeId()));
-    directory.readManifest().nodes().forEach(node -> remoteIds.remove(node.id()));
+    directory
+        .readManifest()
+        .nodes()
+        .forEach(node -> remoteIds.removeIf(id -> BrokerIds.haveSameNode(id, node.id())));
     if (!remoteIds.isEmpty()) {
       throw new StartupException(
           "nodes %s are not in %s: pass --restart-command, or the ids of this machine's nodes"

@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.protocol.admin.BrokerStatus;
 import java.io.IOException;
@@ -76,7 +77,7 @@ public record RollingRestart(
     while (true) {
       waitForPreferredLeaders();
       Map<Integer, BrokerStatus> remaining = OperationsClient.readBrokers(check.admin(), Set.of());
-      remaining.keySet().removeAll(restartedIds);
+      remaining.keySet().removeIf(brokerId -> BrokerIds.sharesNode(brokerId, restartedIds));
       if (remaining.isEmpty()) {
         return;
       }
@@ -92,13 +93,19 @@ public record RollingRestart(
   }
 
   /**
-   * Restarts those of {@code brokerIds} that stay registered, rack by rack. A fenced broker may be
-   * frozen or stopped on purpose, so it is awaited unless it is in {@code selectedIds}.
+   * Restarts those of {@code brokerIds} that stay registered, rack by rack, each with the other
+   * brokers of its node. A fenced broker may be frozen or stopped on purpose, so it is awaited
+   * unless it is in {@code selectedIds}.
    */
   void restartBrokers(
       Set<Integer> brokerIds, Set<Integer> selectedIds, Consumer<String> countOutput)
       throws IOException, InterruptedException {
     Set<Integer> pendingIds = new TreeSet<>(brokerIds);
+    pendingIds.addAll(
+        selectIds(
+            OperationsClient.readBrokers(check.admin(), Set.of()).values(),
+            broker -> broker.isActive() && BrokerIds.sharesNode(broker.brokerId(), brokerIds)));
+    int totalCount = pendingIds.size();
     while (!pendingIds.isEmpty()) {
       List<BrokerStatus> candidates =
           readRegisteredBrokers(pendingIds).stream()
@@ -106,12 +113,11 @@ public record RollingRestart(
               .toList();
       if (!candidates.isEmpty()) {
         Set<Integer> batchIds = RestartBatches.selectBatch(candidates, maxBrokerCount);
-        pendingIds.removeAll(batchIds);
+        pendingIds.removeIf(brokerId -> BrokerIds.sharesNode(brokerId, batchIds));
         restartOnceSafe(batchIds);
         waitForBrokers(batchIds);
         countOutput.accept(
-            "%d of %d brokers are done."
-                .formatted(brokerIds.size() - pendingIds.size(), brokerIds.size()));
+            "%d of %d brokers are done.".formatted(totalCount - pendingIds.size(), totalCount));
       } else if (!pendingIds.isEmpty()) {
         waitForNextPoll(
             "brokers %s were fenced before their restart: start or decommission them"

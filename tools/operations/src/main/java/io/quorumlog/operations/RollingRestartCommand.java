@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterProcesses;
 import java.io.IOException;
@@ -21,7 +22,11 @@ public final class RollingRestartCommand implements Callable<Integer> {
       ClusterDirectory directory, ClusterProcesses processes) {
     return restartedIds ->
         processes.restartNodes(
-            restartedIds.stream().map(directory.readManifest()::getNode).toList());
+            restartedIds.stream()
+                .map(BrokerIds::getNodeId)
+                .distinct()
+                .map(directory.readManifest()::getNode)
+                .toList());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Lists;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.protocol.admin.ProcessInventory;
@@ -76,7 +77,9 @@ record Upgrade(
     if (!isRollback && upgradedBrokerIds.isEmpty() && !brokerIds.isEmpty()) {
       // A release that cannot run or lead as a broker then affects one broker, not one of each
       // cell.
-      monitoredRestart.restartBrokers(Set.of(brokerIds.removeFirst()), Set.of(), _ -> {});
+      int firstId = brokerIds.first();
+      brokerIds.removeIf(brokerId -> BrokerIds.haveSameNode(brokerId, firstId));
+      monitoredRestart.restartBrokers(Set.of(firstId), Set.of(), _ -> {});
       monitoredRestart.waitForPreferredLeaders();
     }
     monitoredRestart.restartBrokers(brokerIds, Set.of(), _ -> {});
@@ -134,7 +137,7 @@ record Upgrade(
   }
 
   private boolean isPending(ProcessInventory.Node node) {
-    return (selectedIds.isEmpty() || selectedIds.contains(node.nodeId()))
+    return (selectedIds.isEmpty() || BrokerIds.sharesNode(node.nodeId(), selectedIds))
         && !node.runsRelease(target.number());
   }
 

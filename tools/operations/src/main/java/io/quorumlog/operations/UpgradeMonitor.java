@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Lists;
 import io.quorumlog.common.ProcessDescription;
 import io.quorumlog.common.StartupException;
@@ -47,7 +48,8 @@ final class UpgradeMonitor implements RollingRestart.Restarter {
   public void restartNodes(Set<Integer> nodeIds) throws IOException, InterruptedException {
     restart.restarter().restartNodes(nodeIds);
     upgradedIds.addAll(nodeIds);
-    startingIds.addAll(nodeIds);
+    startingIds.addAll(
+        upgradedIds.stream().filter(id -> BrokerIds.sharesNode(id, nodeIds)).toList());
     ProcessInventory inventory = waitForUpgradedNodes();
     restart
         .progress()

@@ -28,6 +28,20 @@ class RestartBatchesTest {
     assertThat(RestartBatches.selectBatch(BROKERS, 6)).containsExactly(2, 3, 4, 6);
   }
 
+  @Test
+  void selectsAllBrokersOfNodeOrNone() {
+    List<BrokerStatus> brokers =
+        List.of(
+            createBroker(1, "a", 0, List.of()),
+            createBroker(2, "a", 1, List.of()),
+            createBroker(3, "a", 2, List.of()),
+            createBroker(2_000_000_101, "a", 0, List.of(2_000_000_201)),
+            createBroker(2_000_000_201, "a", 1, List.of(2_000_000_101)));
+
+    assertThat(RestartBatches.selectBatch(brokers, null)).containsExactly(1, 3, 2_000_000_101);
+    assertThat(RestartBatches.selectBatch(brokers, 1)).containsExactly(1, 2_000_000_101);
+  }
+
   private static BrokerStatus createBroker(
       int brokerId, String rack, int cellId, List<Integer> peerIds) {
     return new BrokerStatus(brokerId, true, rack, cellId, peerIds, 0, 0, 0, false, false);

@@ -1,6 +1,7 @@
 package io.quorumlog.broker.operations;
 
 import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.controllerclient.message.HealthReport;
@@ -103,12 +104,14 @@ public final class OperationsQueryHandler {
     }
 
     private void checkStop(
-        Set<Integer> nodeIds, boolean ignoresUnreplicated, QuorumDescription quorum) {
+        Set<Integer> requestedIds, boolean ignoresUnreplicated, QuorumDescription quorum) {
       ClusterImage image = view.getImage();
+      Set<Integer> nodeIds = StopRule.addBrokersOfNodes(image, requestedIds);
+      List<Integer> brokerIds = nodeIds.stream().filter(id -> image.getBroker(id) != null).toList();
       List<Integer> voterIds =
           quorum.voters().stream().map(QuorumDescription.VoterProgress::nodeId).sorted().toList();
-      for (int nodeId : nodeIds) {
-        if (!voterIds.contains(nodeId) && image.getBroker(nodeId) == null) {
+      for (int nodeId : requestedIds) {
+        if (!voterIds.contains(nodeId) && !BrokerIds.sharesNode(nodeId, brokerIds)) {
           sendError(
               Errors.RESOURCE_NOT_FOUND,
               "node %d is neither a controller of %s nor a registered broker"

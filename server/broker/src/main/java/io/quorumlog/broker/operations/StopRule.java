@@ -1,5 +1,6 @@
 package io.quorumlog.broker.operations;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Lists;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.message.HealthReport;
@@ -39,6 +40,19 @@ record StopRule(
     boolean ignoresUnreplicated) {
   /** Several Raft heartbeat intervals. */
   private static final long MAX_VOTER_LAG_MILLIS = 500;
+
+  /** Returns {@code nodeIds} and all brokers that stop with them, because they share a node. */
+  static Set<Integer> addBrokersOfNodes(ClusterImage image, Set<Integer> nodeIds) {
+    Set<Integer> stoppedIds = new TreeSet<>(nodeIds);
+    Set<Integer> configuredIds =
+        nodeIds.stream().map(BrokerIds::getNodeId).collect(Collectors.toSet());
+    for (BrokerRegistration broker : image.getBrokers()) {
+      if (configuredIds.contains(BrokerIds.getNodeId(broker.brokerId()))) {
+        stoppedIds.add(broker.brokerId());
+      }
+    }
+    return stoppedIds;
+  }
 
   /** Returns the brokers whose reports the decision needs: the other replicas and witnesses. */
   static Set<Integer> selectProbedIds(
@@ -141,20 +155,17 @@ record StopRule(
     }
     List<Integer> isrIds = IntList.of(partition.selectReplicas(partition.isrMask()));
     List<Integer> remainingIds = selectIds(isrIds, id -> !nodeIds.contains(id));
-    if (remainingIds.size() < minIsr) {
+    if (BrokerIds.countNodes(remainingIds) < minIsr) {
       return findSmallIsrReason(partition, minIsr);
     }
     List<Integer> silentIds = selectIds(remainingIds, id -> !hasReport(id, _ -> true));
+    List<Integer> respondingIds = selectIds(remainingIds, id -> !silentIds.contains(id));
     // A leader that does not learn of the smaller ISR waits for the stopped follower.
-    if (remainingIds.size() - silentIds.size() < minIsr
-        || silentIds.contains(partition.leaderId())) {
+    if (BrokerIds.countNodes(respondingIds) < minIsr || silentIds.contains(partition.leaderId())) {
       return "would depend on brokers %s, which did not prove within %d s that they reach the active controller and can sync a write"
           .formatted(silentIds, HealthProbe.TIMEOUT.toSeconds());
     }
-    return findDiskSpaceReason(
-        selectIds(isrIds, nodeIds::contains),
-        selectIds(remainingIds, id -> !silentIds.contains(id)),
-        minIsr);
+    return findDiskSpaceReason(selectIds(isrIds, nodeIds::contains), respondingIds, minIsr);
   }
 
   private @Nullable String findSmallIsrReason(PartitionState partition, int minIsr) {
@@ -177,7 +188,7 @@ record StopRule(
       List<Integer> stoppedIds, List<Integer> remainingIds, int minIsr) {
     Predicate<Integer> refusesBatches = id -> hasReport(id, HealthReport::refusesReplicatedBatches);
     List<Integer> fullIds = selectIds(remainingIds, refusesBatches);
-    if (remainingIds.size() - fullIds.size() < minIsr
+    if (BrokerIds.countNodes(selectIds(remainingIds, refusesBatches.negate())) < minIsr
         && !stoppedIds.stream().allMatch(refusesBatches)) {
       return "would be below min.insync.replicas, because brokers %s lack disk space"
           .formatted(fullIds);

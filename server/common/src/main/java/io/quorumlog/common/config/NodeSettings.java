@@ -1,5 +1,6 @@
 package io.quorumlog.common.config;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
@@ -8,6 +9,7 @@ import io.quorumlog.common.StartupException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -34,8 +36,16 @@ public final class NodeSettings {
       new Setting<>(
           "log.dirs",
           null,
-          NodeSettings::parseDataDirectory,
-          "The data directory. A node has exactly one.");
+          NodeSettings::parseDataDirectories,
+          "The data directory. A broker may list one for each disk, and then runs one broker process for each.");
+
+  public static final Setting<Integer> DIRECTORY_PORT_STEP =
+      Setting.ofInt(
+          "log.dirs.port.step",
+          1,
+          1,
+          10_000,
+          "By how much all ports of each further directory in log.dirs exceed those of the previous one.");
 
   public static final Setting<SortedMap<Integer, Endpoint>> VOTERS =
       new Setting<>(
@@ -121,7 +131,8 @@ public final class NodeSettings {
           RACK);
 
   public static final List<Setting<?>> BROKER_SETTINGS =
-      List.of(NODE_ID, LOG_DIRS, VOTERS, LISTENERS, ADVERTISED_LISTENERS, RACK);
+      List.of(
+          NODE_ID, LOG_DIRS, DIRECTORY_PORT_STEP, VOTERS, LISTENERS, ADVERTISED_LISTENERS, RACK);
 
   private NodeSettings() {}
 
@@ -182,9 +193,32 @@ public final class NodeSettings {
     return endpoint;
   }
 
-  private static String parseDataDirectory(String text) {
-    if (text.isEmpty() || text.contains(",")) {
-      throw new IllegalArgumentException("expected exactly one directory");
+  /**
+   * Returns the entries of {@link #LOG_DIRS} by their index. An empty entry only takes an index.
+   */
+  public static SortedMap<Integer, String> getDataDirectories(Settings settings) {
+    return splitDataDirectories(settings.get(LOG_DIRS));
+  }
+
+  private static SortedMap<Integer, String> splitDataDirectories(String text) {
+    SortedMap<Integer, String> pathsByIndex = new TreeMap<>();
+    String[] entries = text.split(",", -1);
+    for (int index = 0; index < entries.length; index++) {
+      if (!entries[index].isBlank()) {
+        pathsByIndex.put(index, entries[index].strip());
+      }
+    }
+    return pathsByIndex;
+  }
+
+  private static String parseDataDirectories(String text) {
+    SortedMap<Integer, String> pathsByIndex = splitDataDirectories(text);
+    if (pathsByIndex.isEmpty() || pathsByIndex.lastKey() >= BrokerIds.MAX_DIRECTORY_COUNT) {
+      throw new IllegalArgumentException(
+          "expected 1 to %d directories".formatted(BrokerIds.MAX_DIRECTORY_COUNT));
+    }
+    if (Set.copyOf(pathsByIndex.values()).size() < pathsByIndex.size()) {
+      throw new IllegalArgumentException("a directory is listed twice");
     }
     return text;
   }

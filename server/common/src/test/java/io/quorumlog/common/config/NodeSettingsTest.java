@@ -46,8 +46,16 @@ class NodeSettingsTest {
   }
 
   @Test
-  void refusesSeveralDataDirectories() {
-    assertThatThrownBy(() -> new Settings(Map.of("log.dirs", "/a,/b")).get(NodeSettings.LOG_DIRS))
-        .hasMessageContaining("exactly one directory");
+  void keepsIndexesOfDataDirectoriesAfterEmptyEntry() {
+    assertThat(NodeSettings.getDataDirectories(new Settings(Map.of("log.dirs", "/a, ,/c"))))
+        .isEqualTo(Map.of(0, "/a", 2, "/c"));
+  }
+
+  @Test
+  void refusesEmptyOrRepeatedDataDirectories() {
+    assertThatThrownBy(() -> new Settings(Map.of("log.dirs", ",")).get(NodeSettings.LOG_DIRS))
+        .hasMessageContaining("1 to 100 directories");
+    assertThatThrownBy(() -> new Settings(Map.of("log.dirs", "/a,/a")).get(NodeSettings.LOG_DIRS))
+        .hasMessageContaining("listed twice");
   }
 }

@@ -52,7 +52,7 @@ final class OffsetsTopic {
     // Groups need this topic, so the limits on user topics do not apply.
     var allocator = new PartitionAllocator(image, placer, PartitionAllocator.Limits.NONE, 0);
     int brokerCount = placer.getActiveBrokerCount();
-    if (brokerCount < initialBrokerCount) {
+    if (brokerCount < initialBrokerCount || placer.countActiveNodes() < replicationFactor) {
       return List.of();
     }
     int partitionCount =

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.admin;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.controller.placement.PlacementHints;
 import io.quorumlog.controller.placement.ReplicaPlacer;
 import io.quorumlog.metadata.BrokerConfigs;
@@ -8,6 +9,7 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
 import io.quorumlog.metadata.PartitionState;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -131,6 +133,9 @@ final class PartitionAllocator {
     }
     if (Arrays.stream(replicas).distinct().count() != replicas.length) {
       throw createAssignmentError(replicas, "lists a broker more than once");
+    }
+    if (BrokerIds.countNodes(IntList.of(replicas)) != replicas.length) {
+      throw createAssignmentError(replicas, "lists several data directories of one node");
     }
     for (int brokerId : Arrays.stream(replicas).filter(isNew).toArray()) {
       if (image.getBroker(brokerId) == null) {

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.admin;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.Settings;
@@ -55,7 +56,8 @@ final class ReplicaRepair {
   void applyDelta(MetadataDelta delta, long nowNanos) {
     // Standbys plan nothing, so this is where they learn that an outage has lasted until now.
     if (downSinceNanos.size() > 1
-        && listDownBrokers(delta.previousImage()).size() > getMaxDownCount(delta.previousImage())) {
+        && BrokerIds.countNodes(listDownBrokers(delta.previousImage()))
+            > getMaxDownCount(delta.previousImage())) {
       downSinceNanos.replaceAll((_, _) -> nowNanos);
     }
     for (int brokerId : delta.changedBrokerIds()) {
@@ -82,7 +84,7 @@ final class ReplicaRepair {
     List<Integer> downIds = listDownBrokers(image);
     // A snapshot does not tell of brokers that were unregistered before it.
     downIds.forEach(brokerId -> downSinceNanos.putIfAbsent(brokerId, nowNanos));
-    updateSuspension(downIds, getMaxDownCount(image));
+    updateSuspension(BrokerIds.countNodes(downIds), getMaxDownCount(image));
     for (int brokerId : isSuspended ? List.<Integer>of() : downIds) {
       if (nowNanos - downSinceNanos.getOrDefault(brokerId, nowNanos) >= delayNanos
           && image.getBrokerConfigs().getValue(brokerId, BrokerConfigs.REPAIR_ENABLED)) {
@@ -102,20 +104,23 @@ final class ReplicaRepair {
     return List.of();
   }
 
-  private void updateSuspension(List<Integer> downIds, int maxDownCount) {
-    if (downIds.size() > maxDownCount && !isSuspended) {
+  private void updateSuspension(int downCount, int maxDownCount) {
+    if (downCount > maxDownCount && !isSuspended) {
       LOG.info(
-          "Replica repair is suspended: {} brokers are down, and {}={} allows {}",
-          downIds.size(),
+          "Replica repair is suspended: {} nodes are down, and {}={} allows {}",
+          downCount,
           TopicSettings.REPAIR_MAX_DOWN_PERCENT.key(),
           maxDownPercent,
           maxDownCount);
     }
-    isSuspended = downIds.size() > maxDownCount;
+    isSuspended = downCount > maxDownCount;
   }
 
   private int getMaxDownCount(ClusterImage image) {
-    return Math.max(1, image.getBrokers().size() * maxDownPercent / 100);
+    int nodeCount =
+        BrokerIds.countNodes(
+            image.getBrokers().stream().map(BrokerRegistration::brokerId).toList());
+    return Math.max(1, nodeCount * maxDownPercent / 100);
   }
 
   private static List<Integer> listDownBrokers(ClusterImage image) {

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.balancer;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.controller.leadership.ReplicaChanges;
 import io.quorumlog.controller.placement.PartitionMove;
 import io.quorumlog.controller.placement.ReplicaCapacity;
@@ -11,6 +12,7 @@ import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicImage;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +39,7 @@ public final class MoveStarts {
           && isSettled(state)
           && !image.getFullBrokerIds().contains(move.replicas()[0])
           && Arrays.equals(state.replicas(), move.previousReplicas())
+          && BrokerIds.countNodes(IntList.of(move.replicas())) == move.replicas().length
           && Arrays.stream(move.listReceiverIds())
               .allMatch(
                   brokerId ->

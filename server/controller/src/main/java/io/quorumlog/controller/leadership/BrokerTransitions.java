@@ -214,7 +214,7 @@ public final class BrokerTransitions {
       }
     }
     // A sole leader must verify its tail first.
-    return Integer.bitCount(change.isrMask()) >= Math.max(2, batch.getMinIsr(partitionId, state));
+    return state.countNodes(change.isrMask()) >= Math.max(2, batch.getMinIsr(partitionId, state));
   }
 
   private PartitionChange applyDiskExchange(

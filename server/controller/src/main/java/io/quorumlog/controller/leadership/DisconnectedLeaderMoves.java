@@ -130,13 +130,13 @@ public final class DisconnectedLeaderMoves {
   }
 
   private static boolean isBelowMinIsr(PartitionState state, int minIsr) {
-    return Integer.bitCount(state.isrMask()) < minIsr;
+    return state.countNodes(state.isrMask()) < minIsr;
   }
 
   private boolean isLeaderDisconnected(PartitionState state, int minIsr) {
     return isBelowMinIsr(state, minIsr)
         && activeHeartbeats.containsKey(state.leaderId())
-        && links.countConnectedReplicas(state, state.leaderId()) < minIsr;
+        && links.countConnectedNodes(state, state.leaderId()) < minIsr;
   }
 
   /** Returns the mask of the replicas that may replace the leader. */
@@ -147,7 +147,7 @@ public final class DisconnectedLeaderMoves {
     int completeMask = (state.isrMask() | elrMask) & ~unprovableMask;
     for (int brokerId : state.selectReplicas(completeMask)) {
       if (activeHeartbeats.containsKey(brokerId)
-          && links.countConnectedReplicas(state, brokerId) >= minIsr) {
+          && links.countConnectedNodes(state, brokerId) >= minIsr) {
         successorMask |= state.getReplicaBit(brokerId);
       }
     }

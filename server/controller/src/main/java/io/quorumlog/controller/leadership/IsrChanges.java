@@ -82,7 +82,7 @@ public final class IsrChanges {
     // The proposal shows that the leader was still running after the ELR members left the ISR.
     boolean releasesElr =
         keepsLeader
-            && (Integer.bitCount(isrMask) >= batch.getMinIsr(partitionId, state)
+            && (state.countNodes(isrMask) >= batch.getMinIsr(partitionId, state)
                 || (state.isMovingToSoleIsrMember() && isrMask == state.isrMask()));
     if (releasesElr) {
       change = PartitionTransitions.releaseElr(change, change.elrMask());

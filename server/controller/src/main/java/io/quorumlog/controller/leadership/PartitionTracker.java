@@ -120,7 +120,7 @@ public final class PartitionTracker {
   private static boolean isSuspended(TopicImage topic, PartitionState state) {
     return state.leaderId() != PartitionState.NO_LEADER
         && state.elrMask() != 0
-        && Integer.bitCount(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state);
+        && state.countNodes(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state);
   }
 
   private void addPartition(

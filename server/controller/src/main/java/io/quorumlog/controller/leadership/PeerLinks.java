@@ -43,12 +43,17 @@ public interface PeerLinks {
     return true;
   }
 
-  /** Counts {@code brokerId} and each replica to which its link works in both directions. */
-  default int countConnectedReplicas(PartitionState state, int brokerId) {
-    int replicaCount = 1;
+  /**
+   * Counts the nodes of {@code brokerId} and of each replica to which its link works in both
+   * directions.
+   */
+  default int countConnectedNodes(PartitionState state, int brokerId) {
+    int connectedMask = state.getReplicaBit(brokerId);
     for (int peerId : state.replicas()) {
-      replicaCount += observesAlive(brokerId, peerId) && observesAlive(peerId, brokerId) ? 1 : 0;
+      if (observesAlive(brokerId, peerId) && observesAlive(peerId, brokerId)) {
+        connectedMask |= state.getReplicaBit(peerId);
+      }
     }
-    return replicaCount;
+    return state.countNodes(connectedMask);
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.controller.Decision;
 import io.quorumlog.controllerclient.message.ControllerRequest.Register;
@@ -35,6 +36,13 @@ public final class Registrations {
       return new Decision<>(List.of(), response);
     }
     int level = image.getFeatures().level();
+    if (BrokerIds.isDerived(request.brokerId()) && level < FeatureLevels.SEVERAL_DIRECTORIES) {
+      return new Decision<>(
+          List.of(),
+          new ControllerResponse.Rejected(
+              "several log.dirs need feature level %d, but the cluster is at %d: run 'quorumlog raise-feature-level'"
+                  .formatted(FeatureLevels.SEVERAL_DIRECTORIES, level)));
+    }
     if (level != FeatureLevels.UNSET && !request.supportedLevels().containsLevel(level)) {
       return new Decision<>(
           List.of(),

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.placement;
 
+import io.quorumlog.common.BrokerIds;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopysetBuilder {
   /** Sums of the lower penalties stay below the next higher one, which makes the order strict. */
+  private static final long SHARED_NODE_PENALTY = 1L << 40;
+
   private static final long SHARED_RACK_PENALTY = 1L << 30;
 
   private static final long INACTIVE_PENALTY = 1L << 20;
@@ -96,7 +99,7 @@ final class CopysetBuilder {
    * Returns copysets that give every active broker about {@code peerCount} peers. A copyset that is
    * listed twice stands for two.
    *
-   * @param brokers at least {@code replicationFactor}, one of them active
+   * @param brokers those of at least {@code replicationFactor} nodes, one of them active
    * @param usedCopysets those that hold partitions, in order of preference
    */
   static List<int[]> buildCopysets(
@@ -268,6 +271,10 @@ final class CopysetBuilder {
   private static long computePenalty(Member candidate, List<Member> others) {
     long penalty = candidate.active ? 0 : INACTIVE_PENALTY;
     for (int index = 0; index < others.size(); index++) {
+      penalty +=
+          BrokerIds.haveSameNode(others.get(index).brokerId, candidate.brokerId)
+              ? SHARED_NODE_PENALTY
+              : 0;
       penalty += others.get(index).rackIndex == candidate.rackIndex ? SHARED_RACK_PENALTY : 0;
       penalty += others.get(index).hostIndex == candidate.hostIndex ? SHARED_HOST_PENALTY : 0;
       penalty += others.get(index).cell == candidate.cell ? 0 : OTHER_CELL_PENALTY;

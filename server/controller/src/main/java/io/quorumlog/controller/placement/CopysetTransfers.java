@@ -1,5 +1,6 @@
 package io.quorumlog.controller.placement;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.metadata.PartitionState;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -221,8 +222,23 @@ final class CopysetTransfers {
   private boolean canReplaceMember(Copyset copyset, int sourceId, int receiverId) {
     BrokerLocation source = Objects.requireNonNull(locationsById.get(sourceId));
     BrokerLocation receiver = Objects.requireNonNull(locationsById.get(receiverId));
-    return !copyset.brokerIds.contains(receiverId)
+    return canJoin(copyset, sourceId, receiverId)
         && computePenalty(receiver, copyset, sourceId) <= computePenalty(source, copyset, sourceId);
+  }
+
+  /**
+   * Returns whether {@code receiverId} is no member, and shares a node with none but {@code
+   * sourceId}.
+   */
+  private static boolean canJoin(Copyset copyset, int sourceId, int receiverId) {
+    for (int memberId : copyset.brokerIds) {
+      if (memberId == sourceId
+          ? memberId == receiverId
+          : BrokerIds.haveSameNode(memberId, receiverId)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void balanceReplicas() {
@@ -339,7 +355,7 @@ final class CopysetTransfers {
         receivers.stream()
             .filter(
                 broker ->
-                    !copyset.brokerIds.contains(broker.brokerId())
+                    canJoin(copyset, sourceId, broker.brokerId())
                         && computePenalty(broker, copyset, sourceId) < penaltyLimit)
             .sorted(
                 Comparator.<BrokerLocation>comparingLong(
@@ -374,7 +390,7 @@ final class CopysetTransfers {
         && receivers.stream()
             .anyMatch(
                 broker ->
-                    !copyset.brokerIds.contains(broker.brokerId())
+                    canJoin(copyset, sourceId, broker.brokerId())
                         && computePenalty(broker, copyset, sourceId) < penalty
                         && space.getAvailableBytes(broker.brokerId()) == CopySpace.UNKNOWN_BYTES);
   }

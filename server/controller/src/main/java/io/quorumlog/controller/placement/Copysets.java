@@ -44,7 +44,7 @@ final class Copysets {
     this.load = load;
   }
 
-  /** Returns at least one copyset if {@code leaderId} is active and there are enough brokers. */
+  /** Returns at least one copyset if {@code leaderId} is active and there are enough nodes. */
   List<LedCopyset> listCopysets(int leaderId, int replicationFactor) {
     return copysetsByReplicationFactor
         .computeIfAbsent(replicationFactor, this::buildCopysetsByLeader)
@@ -53,7 +53,8 @@ final class Copysets {
 
   private Map<Integer, List<LedCopyset>> buildCopysetsByLeader(int replicationFactor) {
     Map<Integer, List<LedCopyset>> copysetsByLeader = new HashMap<>();
-    if (replicationFactor <= brokers.size() && brokers.stream().anyMatch(BrokerLocation::active)) {
+    if (replicationFactor <= BrokerLocation.countNodes(brokers)
+        && brokers.stream().anyMatch(BrokerLocation::active)) {
       for (int[] members :
           CopysetBuilder.buildCopysets(
               brokers, replicationFactor, peerCount, load.listCopysets(replicationFactor))) {

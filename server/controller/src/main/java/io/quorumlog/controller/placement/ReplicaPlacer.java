@@ -30,6 +30,7 @@ public final class ReplicaPlacer {
   /** The registered brokers that are not cordoned. */
   private List<BrokerLocation> brokers = List.of();
 
+  private int nodeCount;
   private boolean isLoadReplaced;
   private Copysets copysets;
   private LeaderChooser leaders;
@@ -68,6 +69,7 @@ public final class ReplicaPlacer {
     if (isLoadReplaced || !currentBrokers.equals(brokers)) {
       isLoadReplaced = false;
       brokers = currentBrokers;
+      nodeCount = BrokerLocation.countNodes(brokers);
       copysets = new Copysets(brokers, config.peerCount(), load);
       cellsByBrokerId.clear();
       brokers.forEach(broker -> cellsByBrokerId.put(broker.brokerId(), broker.cell()));
@@ -87,6 +89,10 @@ public final class ReplicaPlacer {
     return Cells.planRecords(currentImage, Cells.listLocations(currentImage, config.cellSize()));
   }
 
+  public int countActiveNodes() {
+    return BrokerLocation.countNodes(brokers.stream().filter(BrokerLocation::active).toList());
+  }
+
   public int getActiveBrokerCount() {
     return leaders.getBrokerCount();
   }
@@ -101,6 +107,11 @@ public final class ReplicaPlacer {
       throw Errors.INVALID_REPLICATION_FACTOR.exception(
           "Unable to replicate the partition %d time(s): %d broker(s) are registered and not cordoned, of which %d are active."
               .formatted(replicationFactor, brokers.size(), getActiveBrokerCount()));
+    }
+    if (replicationFactor > nodeCount) {
+      throw Errors.INVALID_REPLICATION_FACTOR.exception(
+          "Unable to replicate the partition %d time(s): the %d brokers are the data directories of only %d node(s)."
+              .formatted(replicationFactor, brokers.size(), nodeCount));
     }
     List<Integer> leaderIds = chooseLeaders(image, topic, partitionCount);
     List<int[]> assignments = new ArrayList<>(partitionCount);

@@ -26,14 +26,15 @@ public enum PartitionCondition {
       PartitionState partition,
       Set<Integer> unreachableBrokerIds,
       Set<Integer> fullBrokerIds) {
-    int isrSize = Integer.bitCount(partition.isrMask());
+
     if (partition.leaderId() == PartitionState.NO_LEADER) {
       return LEADERLESS;
     }
     if (unreachableBrokerIds.contains(partition.leaderId())) {
       return LEADER_UNREACHABLE;
     }
-    if (isrSize < topic.getConfig().getEffectiveMinIsr(partition)) {
+    if (partition.countNodes(partition.isrMask())
+        < topic.getConfig().getEffectiveMinIsr(partition)) {
       return BELOW_MIN_ISR;
     }
     for (int brokerId : partition.replicas()) {
@@ -49,7 +50,7 @@ public enum PartitionCondition {
 
   /** The replicas that a reassignment is adding do not raise the expected ISR size. */
   static boolean isUnderReplicated(PartitionState partition) {
-    return Integer.bitCount(partition.isrMask())
+    return partition.countNodes(partition.isrMask())
         < partition.replicas().length - Integer.bitCount(partition.getAddedMask());
   }
 

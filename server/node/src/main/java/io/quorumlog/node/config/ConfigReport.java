@@ -1,5 +1,6 @@
 package io.quorumlog.node.config;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.ClientListener;
@@ -53,6 +54,7 @@ public final class ConfigReport {
           "missing required configuration key: run 'quorumlog create-secret FILE' once, and copy FILE to every node of the cluster");
     }
     checkListeners();
+    checkDirectoryCount();
   }
 
   /** Checks every key and value, and reads no file. */
@@ -65,8 +67,12 @@ public final class ConfigReport {
       NodeRole role, @Nullable Path configFile, Map<String, String> overrides) {
     var report = new ConfigReport(role, NodeConfigFiles.mergeValues(configFile, overrides));
     if (report.isValid(NodeSettings.LOG_DIRS)) {
+      String value = report.values.get(NodeSettings.LOG_DIRS);
+      // One failed or hanging disk must not keep the brokers of the others from starting.
       String mistake =
-          DataDirectoryCheck.findMistake(report.values.get(NodeSettings.LOG_DIRS), configFile);
+          DirectorySettings.hasSeveralEntries(report.values)
+              ? DataDirectoryCheck.findSyntaxMistake(value)
+              : DataDirectoryCheck.findMistake(value, configFile);
       if (mistake != null) {
         report.refuseKey(NodeSettings.LOG_DIRS.key(), mistake);
       }
@@ -218,6 +224,24 @@ public final class ConfigReport {
         && listenerSettings.stream().allMatch(this::isValid)
         && isValid(NodeSettings.SECURITY_PROTOCOLS)) {
       checkBrokerListeners();
+    }
+  }
+
+  private void checkDirectoryCount() {
+    if (isValid(NodeSettings.NODE_ID) && BrokerIds.isDerived(values.get(NodeSettings.NODE_ID))) {
+      refuseKey(
+          NodeSettings.NODE_ID.key(),
+          "the ids from %d to %d are reserved for the further directories in log.dirs"
+              .formatted(BrokerIds.MIN_DERIVED_ID, BrokerIds.MAX_DERIVED_ID));
+    }
+    if (!hasRefusedKeys() && DirectorySettings.hasSeveralEntries(values)) {
+      String conflict =
+          role == NodeRole.BROKER
+              ? DirectorySettings.findConflict(values)
+              : "a controller has exactly one directory";
+      if (conflict != null) {
+        refuseKey(NodeSettings.LOG_DIRS.key(), conflict);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.node.config;
 
+import io.quorumlog.common.StartupException;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -13,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps a mistake in {@code log.dirs} from starting a node without its data. A node creates a
  * directory that does not exist, so only such a path is examined.
  */
-final class DataDirectoryCheck {
+public final class DataDirectoryCheck {
   /** Quotes, comments, variables and separators, none of which a properties file interprets. */
   private static final Pattern SHELL_SYNTAX =
-      Pattern.compile("^~|[\"'`“”‘’#;$=<>{}\\p{Cntrl}]|\\s(//|!)");
+      Pattern.compile("(^|,)\\s*~|[\"'`“”‘’#;$=<>{}\\p{Cntrl}]|\\s(//|!)");
 
   private DataDirectoryCheck() {}
 
@@ -31,9 +32,9 @@ final class DataDirectoryCheck {
     if (Files.exists(path.resolve("identity"))) {
       return null;
     }
-    if (SHELL_SYNTAX.matcher(value).find()) {
-      return "log.dirs=%s would be taken literally, because a properties file has no quotes, variables or inline comments"
-          .formatted(value);
+    String syntaxMistake = findSyntaxMistake(value);
+    if (syntaxMistake != null) {
+      return syntaxMistake;
     }
     if (Files.exists(path)) {
       return findForeignData(path);
@@ -47,6 +48,29 @@ final class DataDirectoryCheck {
         ? null
         : "log.dirs=%s does not exist, but %s holds a node's data: correct the path, or create the directory to start without data"
             .formatted(value, similarPath);
+  }
+
+  /** Like {@link #findMistake}, without access to a disk. */
+  static @Nullable String findSyntaxMistake(String value) {
+    return SHELL_SYNTAX.matcher(value).find()
+        ? "log.dirs=%s would be taken literally, because a properties file has no quotes, variables or inline comments"
+            .formatted(value)
+        : null;
+  }
+
+  /**
+   * Refuses one of several directories that does not exist or holds foreign data. The mount point
+   * of a failed disk is empty, and creating the directory there would fill another file system.
+   */
+  public static void requireDirectory(Path directory) {
+    String mistake =
+        Files.isDirectory(directory)
+            ? findForeignData(directory)
+            : "the directory %s of log.dirs does not exist: mount its disk, or create it to start without data"
+                .formatted(directory);
+    if (mistake != null) {
+      throw new StartupException(mistake);
+    }
   }
 
   private static @Nullable String findForeignData(Path directory) {

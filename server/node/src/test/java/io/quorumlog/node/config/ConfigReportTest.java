@@ -3,6 +3,7 @@ package io.quorumlog.node.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorumlog.common.config.Settings;
 import io.quorumlog.node.NodeRole;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +85,7 @@ class ConfigReportTest {
         "~/data",
         "DIR/dtaa",
         "DIR/Data",
-        "DIR/data,DIR/other"
+        "DIR/data, ~/other"
       })
   void refusesMistypedDataDirectory(String value) throws Exception {
     createDataDirectory("data");
@@ -124,6 +125,50 @@ class ConfigReportTest {
     assertThat(report)
         .contains("refused  broker.rack", "refused  super.users", "refused  sasl.jaas.config")
         .doesNotContain("example");
+  }
+
+  @Test
+  void derivesIdAndPortsOfEachDirectory() throws Exception {
+    Settings all =
+        checkFile(
+                REQUIRED_LINES
+                    + "log.dirs=/a,,/c\nadvertised.listeners=PLAINTEXT://host:7000\nhttp.listener=[::1]:8000")
+            .getSettings();
+
+    assertThat(DirectorySettings.deriveSettings(all, 2).values())
+        .containsEntry("node.id", "2000000102")
+        .containsEntry("log.dirs", "/c")
+        .containsEntry("listeners", "INTERNAL://127.0.0.1:9194,PLAINTEXT://127.0.0.1:9094")
+        .containsEntry("advertised.listeners", "PLAINTEXT://host:7002")
+        .containsEntry("http.listener", "[::1]:8002-8002");
+  }
+
+  @Test
+  void refusesDirectoriesWithoutDistinctIdsOrPorts() throws Exception {
+    assertThat(
+            checkFile(
+                    REQUIRED_LINES
+                        + "log.dirs=/a,/b\nlisteners=PLAINTEXT://host:9092,INTERNAL://host:9093")
+                .formatReport())
+        .contains(
+            "refused  log.dirs: with log.dirs.port.step=1, the directory at index 1 would get port 9093");
+    assertThat(
+            checkFile(REQUIRED_LINES.replace("node.id=1", "node.id=1000000") + "log.dirs=/a,/b")
+                .formatReport())
+        .contains("refused  log.dirs: several directories need a node.id of at most 999999");
+    assertThat(
+            checkFile(REQUIRED_LINES.replace("node.id=1", "node.id=2000000101") + "log.dirs=/a")
+                .formatReport())
+        .contains("refused  node.id: the ids from 2000000000");
+    assertThat(
+            ConfigReport.checkStart(
+                    NodeRole.CONTROLLER,
+                    Files.writeString(
+                        directory.resolve("controller.properties"),
+                        REQUIRED_LINES + "log.dirs=/a,/b"),
+                    Map.of())
+                .formatReport())
+        .contains("refused  log.dirs: a controller has exactly one directory");
   }
 
   private void createDataDirectory(String name) throws Exception {

@@ -112,7 +112,7 @@ final class CatchUpThrottle {
         environment.metadata().getImage().getTopic(session.getPartitionId().topicId());
     if (topic == null
         || session.isInMaximalIsr()
-        || Integer.bitCount(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state)) {
+        || state.countNodes(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state)) {
       return List.of();
     }
     int partitionIndex = session.getPartitionId().partitionIndex();

@@ -59,7 +59,7 @@ public final class IsrState {
   }
 
   public boolean isBelowMinimum() {
-    return Integer.bitCount(state.isrMask()) < minIsr || needsFollowerForTail();
+    return state.countNodes(state.isrMask()) < minIsr || needsFollowerForTail();
   }
 
   /**
@@ -84,15 +84,15 @@ public final class IsrState {
 
   /** Returns whether the other ISR members reach the minimum, and hold at least two copies. */
   public boolean canSpareSlowFollowers() {
-    int memberCount = 1;
+    int memberMask = getLeaderBit();
     for (Follower follower : leader.getFollowers()) {
       if ((state.isrMask() & follower.getReplicaBit()) != 0
           && !follower.isLagging()
           && !follower.getPeer().isSlow()) {
-        memberCount++;
+        memberMask |= follower.getReplicaBit();
       }
     }
-    return memberCount >= Math.max(2, minIsr);
+    return state.countNodes(memberMask) >= Math.max(2, minIsr);
   }
 
   private boolean hasFollowers() {
@@ -154,7 +154,7 @@ public final class IsrState {
     }
 
     int targetMask = (state.isrMask() & ~leavingMask) | joiningMask;
-    if (Integer.bitCount(targetMask) < minIsr) {
+    if (state.countNodes(targetMask) < minIsr) {
       // Nothing would commit without them either, so their removal would only turn a delay into
       // failed writes.
       targetMask |= state.isrMask() & retainableMask;

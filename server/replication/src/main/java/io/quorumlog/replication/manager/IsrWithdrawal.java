@@ -41,7 +41,8 @@ final class IsrWithdrawal {
     return topic != null
         && state.leaderId() != environment.brokerId()
         && state.isInSync(environment.brokerId())
-        && Integer.bitCount(state.isrMask()) > topic.getConfig().getEffectiveMinIsr(state);
+        && state.countNodes(state.isrMask() & ~state.getReplicaBit(environment.brokerId()))
+            >= topic.getConfig().getEffectiveMinIsr(state);
   }
 
   private void complete() {

@@ -1,6 +1,7 @@
 package io.quorumlog.simulation.replica;
 
 import io.quorumlog.broker.BrokerNode;
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -10,8 +11,10 @@ import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -79,6 +82,13 @@ public final class ReplicaInvariants {
       return;
     }
     checkReassignmentEnd(partitionId, state);
+    for (int[] replicas : List.of(state.getOriginalReplicas(), state.getTargetReplicas())) {
+      if (BrokerIds.countNodes(Arrays.stream(replicas).boxed().toList()) < replicas.length) {
+        throw new AssertionError(
+            "ReplicaInvariants: %s has two replicas on one node: %s"
+                .formatted(getCommittedLog(partitionId), state));
+      }
+    }
     int electableMask = state.isrMask() | (state.elrMask() & ~state.unverifiedMask());
     for (int brokerId : state.selectReplicas(electableMask)) {
       String defect =

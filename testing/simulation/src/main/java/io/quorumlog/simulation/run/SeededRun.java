@@ -66,6 +66,7 @@ final class SeededRun {
         profile != FaultProfile.CONTROLLERS
             && profile != FaultProfile.REPLICATION
             && profile != FaultProfile.PERSISTENT
+            && plan.brokerNodeCount() == plan.brokerCount()
             && random.nextInt(5) == 0;
     // The other profiles assert that leaders stay, or script their faults for fixed replicas.
     boolean runsBalancer =
@@ -189,9 +190,15 @@ final class SeededRun {
               new CreatableReplicaAssignment()
                   .setPartitionIndex(index)
                   .setBrokerIds(
-                      IntStream.range(0, 3)
-                          .mapToObj(offset -> 1 + (firstIndex + offset) % brokerCount)
-                          .toList()));
+                      SimulatedCluster.selectSeparateNodes(
+                          IntStream.range(0, brokerCount)
+                              .mapToObj(
+                                  offset ->
+                                      cluster
+                                          .getBrokers()
+                                          .get((firstIndex + offset) % brokerCount)
+                                          .getId()),
+                          3)));
     }
     return cluster.createTopic(topic);
   }
@@ -235,6 +242,7 @@ final class SeededRun {
             .voterCount(plan.voterCount())
             .nonVoterCount(plan.nonVoterCount())
             .brokerCount(plan.brokerCount())
+            .brokerNodeCount(plan.brokerNodeCount())
             .rackCount(plan.rackCount())
             .brokersPerHost(plan.brokersPerHost())
             .setting("controller.quorum.snapshot.transfers.max", drawValue(1, 8))

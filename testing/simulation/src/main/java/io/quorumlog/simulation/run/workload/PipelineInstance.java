@@ -275,8 +275,6 @@ final class PipelineInstance {
                 key instanceof TopicPartition partition
                     ? topic.cluster.getLeaderId(partition)
                     : topic.cluster.getCoordinatorId((String) key));
-    return brokerId > 0 && random.nextInt(30) != 0
-        ? brokerId
-        : 1 + random.nextInt(topic.cluster.getBrokers().size());
+    return brokerId > 0 && random.nextInt(30) != 0 ? brokerId : topic.cluster.drawBrokerId(random);
   }
 }

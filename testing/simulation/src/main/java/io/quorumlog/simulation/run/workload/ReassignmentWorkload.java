@@ -64,7 +64,8 @@ final class ReassignmentWorkload extends Workload {
     int replicationFactor =
         random.nextBoolean()
             ? plan.replicationFactor()
-            : random.nextInt(plan.lowestMinIsr(), plan.brokerCount() + 1);
-    return Stream.generate(this::drawBrokerId).distinct().limit(replicationFactor).toList();
+            : random.nextInt(plan.lowestMinIsr(), plan.brokerNodeCount() + 1);
+    return SimulatedCluster.selectSeparateNodes(
+        Stream.generate(this::drawBrokerId), replicationFactor);
   }
 }

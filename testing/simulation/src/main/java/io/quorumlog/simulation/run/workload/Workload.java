@@ -1,12 +1,14 @@
 package io.quorumlog.simulation.run.workload;
 
 import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.History;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.protocol.Errors;
@@ -22,7 +24,7 @@ abstract class Workload {
   final RandomGenerator random;
   final Simulator simulator;
   final History history;
-  private final int brokerCount;
+  private final List<Integer> brokerIds;
   private final int maxPauseMicros;
   private Leader leader = new Leader(1, -1);
   private long successCount;
@@ -41,7 +43,7 @@ abstract class Workload {
     this.random = simulator.createRandom();
     this.client =
         cluster.createClient(Duration.ofMillis(random.nextInt(minRequestTimeoutMillis, 2500)));
-    this.brokerCount = cluster.getBrokers().size();
+    this.brokerIds = cluster.getBrokers().stream().map(ClusterNode::getId).toList();
     this.maxPauseMicros = random.nextInt(20_000, 250_000);
   }
 
@@ -107,7 +109,7 @@ abstract class Workload {
   }
 
   final int drawBrokerId() {
-    return 1 + random.nextInt(brokerCount);
+    return brokerIds.get(random.nextInt(brokerIds.size()));
   }
 
   @Override

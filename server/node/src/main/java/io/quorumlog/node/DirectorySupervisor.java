@@ -1,0 +1,181 @@
+package io.quorumlog.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.quorumlog.common.BrokerIds;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.common.Timing;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.node.config.ConfigReport;
+import io.quorumlog.node.config.NodeConfigFiles;
+import io.quorumlog.runtime.system.SystemRuntime;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one broker process for each of several {@code log.dirs}, and follows changes to that list in
+ * the configuration file. It waits for no data disk, so one that hangs stops only its own broker.
+ */
+final class DirectorySupervisor {
+  static final String INDEX_OPTION = "--directory-index";
+
+  private static final Logger LOG = LoggerFactory.getLogger(DirectorySupervisor.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(5);
+
+  private final @Nullable Path configFile;
+  private final Map<String, String> overrides;
+  private final int nodeId;
+  private final SortedMap<Integer, DirectoryProcess> processesByIndex = new TreeMap<>();
+  private SortedMap<Integer, String> pathsByIndex;
+  private boolean isStopping;
+
+  DirectorySupervisor(Settings settings, @Nullable Path configFile, Map<String, String> overrides) {
+    this.configFile = configFile;
+    this.overrides = overrides;
+    this.nodeId = settings.get(NodeSettings.NODE_ID);
+    this.pathsByIndex = NodeSettings.getDataDirectories(settings);
+  }
+
+  /** Starts a controlled shutdown of this broker process once its supervisor has exited. */
+  static void exitWithSupervisor() {
+    Thread.ofPlatform()
+        .daemon()
+        .name("supervisor-link")
+        .start(
+            () -> {
+              try {
+                System.in.transferTo(OutputStream.nullOutputStream());
+              } catch (IOException e) {
+                LOG.warn("Cannot read the pipe from the supervisor: {}", e.toString());
+              }
+              System.exit(0);
+            });
+  }
+
+  /**
+   * Runs until the process ends.
+   *
+   * @throws StartupException once no broker runs, which is then no failure of a single disk
+   */
+  void superviseBrokers() throws InterruptedException {
+    createDirectoriesOfNewNode();
+    while (true) {
+      updateProcesses();
+      Thread.sleep(POLL_INTERVAL);
+      reloadDirectories();
+    }
+  }
+
+  /** Stops all brokers together, and returns whether each has completed its controlled shutdown. */
+  synchronized boolean shutDown() {
+    isStopping = true;
+    List<DirectoryProcess> running =
+        processesByIndex.values().stream().filter(DirectoryProcess::isRunning).toList();
+    running.forEach(DirectoryProcess::requestStop);
+    long deadlineNanos = System.nanoTime() + Timing.STOP_TIMEOUT_NANOS + Timing.POLL_INTERVAL_NANOS;
+    boolean isComplete = true;
+    try {
+      for (DirectoryProcess process : running) {
+        isComplete &= process.waitForExit(deadlineNanos);
+      }
+    } catch (InterruptedException _) {
+      return false;
+    }
+    return isComplete;
+  }
+
+  /** On a node that has data, a missing directory is a failed disk. */
+  private void createDirectoriesOfNewNode() {
+    List<Path> paths = pathsByIndex.values().stream().map(Path::of).toList();
+    CompletableFuture.runAsync(
+            () -> {
+              if (paths.stream().noneMatch(path -> Files.exists(path.resolve("identity")))) {
+                paths.forEach(SystemRuntime::createDataDirectory);
+              }
+            })
+        .orTimeout(CREATION_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionally(
+            error -> {
+              LOG.warn("Cannot check or create the directories {}: {}", paths, error.toString());
+              return null;
+            })
+        .join();
+  }
+
+  private void reloadDirectories() {
+    try {
+      Settings settings =
+          ConfigReport.checkValues(
+                  NodeRole.BROKER, NodeConfigFiles.mergeValues(configFile, overrides))
+              .getSettings();
+      if (settings.get(NodeSettings.NODE_ID) == nodeId) {
+        pathsByIndex = NodeSettings.getDataDirectories(settings);
+      }
+    } catch (StartupException e) {
+      LOG.debug(
+          "Keeping the directories {}; each broker reports the mistake: {}",
+          pathsByIndex,
+          e.getMessage());
+    }
+  }
+
+  private synchronized void updateProcesses() {
+    if (isStopping) {
+      return;
+    }
+    if (!processesByIndex.isEmpty()
+        && processesByIndex.values().stream()
+            .noneMatch(process -> process.isRunning() || process.isStopping())) {
+      throw new StartupException("the brokers of all directories in log.dirs have exited");
+    }
+    processesByIndex.forEach(
+        (index, process) -> {
+          if (!process.getPath().equals(pathsByIndex.get(index))) {
+            process.requestStop();
+          }
+        });
+    processesByIndex.values().removeIf(process -> process.isStopping() && !process.isRunning());
+    pathsByIndex.forEach(
+        (index, path) -> processesByIndex.computeIfAbsent(index, _ -> planProcess(index, path)));
+    processesByIndex.values().forEach(DirectoryProcess::startIfDue);
+  }
+
+  private DirectoryProcess planProcess(int index, String path) {
+    String launcher = Objects.requireNonNull(System.getProperty("quorumlog.launcher"));
+    List<String> command = new ArrayList<>(List.of(launcher, "broker", INDEX_OPTION + "=" + index));
+    if (configFile != null) {
+      command.add("--config=" + configFile);
+    }
+    overrides.forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));
+    var builder = new ProcessBuilder(command);
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    // The operator's options come last, and so prevail.
+    builder
+        .environment()
+        .compute(
+            "QUORUMLOG_JAVA_OPTS",
+            (_, options) ->
+                "-XX:MaxRAM=%d %s"
+                    .formatted(
+                        memoryBytes / pathsByIndex.size(),
+                        Objects.requireNonNullElse(options, "")));
+    return new DirectoryProcess(BrokerIds.deriveBrokerId(nodeId, index), path, builder);
+  }
+}
