@@ -47,10 +47,27 @@ its original: for a name, for `recover`, and, which had been overlooked, for the
 The proof already existed: a final WAL position comes from a clean shutdown, or from the same kernel's memory under the directory's lock. The cost is one
 `confirm-stopped` before `recover` after a disk was replaced, and after all members of a partition have lost power and changed their addresses.
 
+## Copies at the same address
+
+A process with both its predecessor's address and a current copy of its disk counted as a restart. In the simulator, one such copy let `recover`, an election
+after an unregistration, and the reuse of a name go ahead while the original ISR could still commit.
+
+From level 7 the image records a restart that has no proof. Such a member suffices only once no other member is fenced or unregistered without a confirmation.
+An automatic election waits for those anyway, so a cluster that has lost power recovers as before. `recover` after a power loss now needs `confirm-stopped` first.
+The model passes with `-DSAME_ADDRESS`, and fails with the old rule. An election by commit bound is exempt, because no leader commits while a bound is recorded.
+So is `partition.recovery.wait.ms`, which could otherwise never act.
+
+**What remains is indistinguishable.** Take two runs. In one, every member of an ISR loses power and boots. In the other they are cut off, and block-level copies boot
+under their addresses. The controllers and the new processes see the same bytes in both, and must elect in the first. The originals see what they would see in
+a controller outage, in which they must keep acknowledging. The same holds if some of the new processes have empty disks, or new addresses.
+
+| Further evidence | Why not |
+|---|---|
+| A hardware or machine id | After a power loss, volumes and host names may return on other machines, so a changed id cannot stop the election |
+| The inode or birth time of a file | A block-level copy keeps both, and some file systems change them at a mount |
+
 ## Limits
 
-- A process with both its predecessor's address and a current copy of its disk counts as a restart. Take two runs: in one a sole replica loses power and boots. In the other
-  it is cut off, and a block-level copy boots under its address. The controllers receive the same bytes in both. Refusing the second means an operator after every power loss.
 - A cleanly stopped sole replica needs the statement too, because the metadata does not record that a shutdown has completed.
 - Level 5 stores none of this, so it waits only for unfenced brokers. A model-run test deleted a topic there during a cut, raised the level, and lost 20 of 20 writes to its successor.
   The raise now needs every registered broker to have applied all deletions. A broker that was unregistered at level 5 has left no trace to wait for.

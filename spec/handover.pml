@@ -2,6 +2,8 @@
 // check: pass safety -DCOORDINATOR
 // check: pass safety -DCOPY
 // check: fail safety -DCOPY -DCOPY_IS_RESTART
+// check: pass safety -DCOPY -DSAME_ADDRESS
+// check: fail safety -DCOPY -DSAME_ADDRESS -DPRESUMPTION_IS_PROOF
 // check: fail safety -DFENCING_IS_PROOF
 // check: fail safety -DCOORDINATOR -DFENCING_IS_PROOF
 // check: fail safety -DUNREGISTRATION_IS_PROOF
@@ -19,10 +21,10 @@
  * Any link may be cut for any time, so a process applies metadata only when it chooses to. The min
  * ISR is 1, which permits the most commits. A process that is replaced on another machine keeps
  * running. With COPY its replacement has a copy of its disk, and inherits its membership unverified.
- * The operator's statements are true.
+ * With SAME_ADDRESS the copy is presumed to be a restart. The operator's statements are true.
  *
  * Omitted: records, reassignments, pending ISR proposals (they only add members that a leader
- * needs), and a copy that also takes the address of its original.
+ * needs), and copies that take the addresses of all members, for which no rule is safe.
  */
 #define COUNT 3
 #define MAX_EPOCH 3
@@ -45,6 +47,9 @@ byte epoch = 1, leaderId = 0, memberMask = ALL;
 byte unfencedMask = ALL, registeredMask = ALL, confirmedMask;
 bool isDetached, isDetachedAfterDeletion, isDeleted, isReleased;
 byte unverifiedMask;
+
+/* The members that an unregistration has removed since the last leader. */
+byte formerMask;
 
 /* A broker refuses the links of a process whose replacement it has applied. */
 #define FOLLOWS(id, view) \
@@ -85,8 +90,27 @@ byte unverifiedMask;
   (!HAS(PROOF_MASK & TRUSTED_MASK, id) || (replacedId == id && isDetachedAfterDeletion) || \
    (HAS(unverifiedMask, id) && isDetached))
 #define HAS_NO_STALE_PROCESS(id) (HAS(TRUSTED_MASK, id) && !(replacedId == id && isDetached))
-#define PERMITS_HANDOVER \
+#define HAS_PROOF \
   (memberMask != 0 -> !ALL_BROKERS(IS_STALE_MEMBER) : ALL_BROKERS(HAS_NO_STALE_PROCESS))
+
+/* With SAME_ADDRESS, isDetached stands for the presumed restart. */
+#if defined(PRESUMPTION_IS_PROOF)
+#define PERMITS_HANDOVER (HAS_PROOF || (memberMask & TRUSTED_MASK) != 0)
+#elif defined(SAME_ADDRESS)
+#define PERMITS_HANDOVER \
+  (HAS_PROOF || (memberMask != 0 && ((memberMask | formerMask) & ~TRUSTED_MASK) == 0))
+#else
+#define PERMITS_HANDOVER HAS_PROOF
+#endif
+
+#ifdef SAME_ADDRESS
+#define MAY_REPLACE(id) (HAS(memberMask, id) && (memberMask | formerMask) != BIT(id))
+#define RECORD_FORMER(id) formerMask = \
+  formerMask | (EXISTS && leaderId == NONE -> memberMask & BIT(id) : 0)
+#else
+#define MAY_REPLACE(id) true
+#define RECORD_FORMER(id) skip
+#endif
 
 inline clearView(view) {
   view.epoch = 0;
@@ -132,10 +156,11 @@ proctype runBroker(byte id) {
   :: d_step { /* Unregistration. */
        HAS(registeredMask & ~unfencedMask, id) ->
        registeredMask = registeredMask & ~BIT(id);
+       RECORD_FORMER(id);
        memberMask = (EXISTS -> memberMask & ~BIT(id) : memberMask)
      }
   :: d_step { /* Another machine takes the id. Brokers 1 and 2 are symmetric. */
-       id < 2 && replacedId == NONE && HAS(runningMask & ~unfencedMask, id) ->
+       id < 2 && replacedId == NONE && HAS(runningMask & ~unfencedMask, id) && MAY_REPLACE(id) ->
        replacedId = id;
        replacedView.epoch = views[id].epoch;
        replacedView.memberMask = views[id].memberMask;
@@ -177,6 +202,7 @@ proctype runBroker(byte id) {
        EXISTS && epoch < MAX_EPOCH && leaderId != id && HAS(memberMask & unfencedMask, id) &&
        !HAS(unverifiedMask, id) ->
        leaderId = id;
+       formerMask = 0;
        epoch++
      }
   :: d_step { /* An election of an unverified member, after all active ones have answered. */
@@ -185,6 +211,7 @@ proctype runBroker(byte id) {
        assert(!ANY_PROCESS(COMMITS));
        unverifiedMask = 0;
        leaderId = id;
+       formerMask = 0;
        epoch++
      }
   :: d_step { /* An operator's election. */
@@ -192,6 +219,7 @@ proctype runBroker(byte id) {
        ALL_BROKERS(HAS_ANSWERED_OR_LEFT) && PERMITS_HANDOVER ->
        assert(!ANY_PROCESS(COMMITS));
        leaderId = id;
+       formerMask = 0;
        memberMask = BIT(id);
        unverifiedMask = 0;
        epoch++

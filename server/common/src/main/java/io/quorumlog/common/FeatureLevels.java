@@ -51,6 +51,9 @@ public final class FeatureLevels {
   /** The lowest level at which a log's earliest records may be in an object store. */
   public static final int REMOTE_STORAGE = 7;
 
+  /** The lowest level whose metadata records a restart for which there is no proof. */
+  public static final int RECORDS_PRESUMED_RESTARTS = 7;
+
   /**
    * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
    * first active controller raises such a cluster to this level.

@@ -13,6 +13,7 @@ import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.ProbeRequest;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.Handovers;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.PartitionState;
@@ -108,12 +109,14 @@ final class PartitionRecovery implements ReplicaAnswers {
       return;
     }
     markChanged(delta.changedPartitions());
-    for (int brokerId :
-        delta.previousImage().getHandovers().detachedProcessesByBrokerId().keySet()) {
-      if (!delta.image().getHandovers().detachedProcessesByBrokerId().containsKey(brokerId)) {
-        markChanged(delta.image().listPartitionsOfBroker(brokerId));
-      }
-    }
+    Handovers before = delta.previousImage().getHandovers();
+    Handovers after = delta.image().getHandovers();
+    markRemovedBrokers(
+        delta.image(), before.detachedProcessesByBrokerId(), after.detachedProcessesByBrokerId());
+    markRemovedBrokers(
+        delta.image(),
+        before.presumedRestartOffsetsByBrokerId(),
+        after.presumedRestartOffsetsByBrokerId());
     for (int brokerId : delta.changedBrokerIds()) {
       BrokerRegistration previous = delta.previousImage().getBroker(brokerId);
       BrokerRegistration current = delta.image().getBroker(brokerId);
@@ -139,6 +142,14 @@ final class PartitionRecovery implements ReplicaAnswers {
     return answer != null && answer.brokerEpoch() == broker.brokerEpoch()
         ? answer.position()
         : null;
+  }
+
+  /** Marks the partitions of the broker ids that are keys of {@code before} alone. */
+  private void markRemovedBrokers(
+      ClusterImage image, Map<Integer, ?> before, Map<Integer, ?> after) {
+    before.keySet().stream()
+        .filter(brokerId -> !after.containsKey(brokerId))
+        .forEach(brokerId -> markChanged(image.listPartitionsOfBroker(brokerId)));
   }
 
   private void markChanged(Collection<PartitionId> partitionIds) {

@@ -16,12 +16,14 @@ final class HandoverEditor {
   private final NavigableMap<String, Reservation> reservations;
   private final NavigableMap<Integer, DetachedProcess> detachedProcesses;
   private final NavigableSet<Integer> stoppedBrokerIds;
+  private final NavigableMap<Integer, Long> presumedRestartOffsets;
 
   HandoverEditor(Handovers previous, long endOffset) {
     this.endOffset = endOffset;
     reservations = new TreeMap<>(previous.reservationsByName());
     detachedProcesses = new TreeMap<>(previous.detachedProcessesByBrokerId());
     stoppedBrokerIds = new TreeSet<>(previous.stoppedBrokerIds());
+    presumedRestartOffsets = new TreeMap<>(previous.presumedRestartOffsetsByBrokerId());
   }
 
   void reserveName(MetadataRecord.ReserveTopicName record) {
@@ -34,6 +36,7 @@ final class HandoverEditor {
 
   void markStopped(int brokerId, @Nullable BrokerRegistration registration) {
     detachedProcesses.remove(brokerId);
+    presumedRestartOffsets.remove(brokerId);
     if (registration == null || registration.state() == BrokerRegistration.State.FENCED) {
       stoppedBrokerIds.add(brokerId);
     }
@@ -57,10 +60,17 @@ final class HandoverEditor {
     }
   }
 
+  void presumeRestart(int brokerId) {
+    if (!stoppedBrokerIds.contains(brokerId)) {
+      presumedRestartOffsets.put(brokerId, endOffset);
+    }
+  }
+
   Handovers buildHandovers() {
     return new Handovers(
         Collections.unmodifiableNavigableMap(reservations),
         Collections.unmodifiableNavigableMap(detachedProcesses),
-        List.copyOf(stoppedBrokerIds));
+        List.copyOf(stoppedBrokerIds),
+        Collections.unmodifiableNavigableMap(presumedRestartOffsets));
   }
 }

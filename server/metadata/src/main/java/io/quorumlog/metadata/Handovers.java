@@ -1,6 +1,7 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.wire.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,12 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param detachedProcessesByBrokerId the processes that have lost their registration and may run
  * @param stoppedBrokerIds the brokers that an operator has confirmed as stopped, and that have been
  *     neither registered nor unfenced since
+ * @param presumedRestartOffsetsByBrokerId the end offset of each broker's last registration that
+ *     was taken for a restart without a proof. The earlier process still runs if the later one has
+ *     a copy of its disk, and its address.
  */
 public record Handovers(
     Map<String, Reservation> reservationsByName,
     Map<Integer, DetachedProcess> detachedProcessesByBrokerId,
-    List<Integer> stoppedBrokerIds) {
-  static final Handovers EMPTY = new Handovers(Map.of(), Map.of(), List.of());
+    List<Integer> stoppedBrokerIds,
+    @Since(7) Map<Integer, Long> presumedRestartOffsetsByBrokerId) {
+  static final Handovers EMPTY = new Handovers(Map.of(), Map.of(), List.of(), Map.of());
 
   /**
    * Brokers of which one must have applied current metadata, or have stopped.
@@ -30,9 +35,13 @@ public record Handovers(
    *     so that the process on the original disk counts too
    * @param includesEarlierProcesses whether all processes count that were already detached when the
    *     condition was computed
+   * @param unregisteredIds the brokers that have left {@code brokerIds} by their unregistration
    */
   public record Condition(
-      List<Integer> brokerIds, List<Integer> unverifiedIds, boolean includesEarlierProcesses) {}
+      List<Integer> brokerIds,
+      List<Integer> unverifiedIds,
+      boolean includesEarlierProcesses,
+      @Since(7) List<Integer> unregisteredIds) {}
 
   /** The conditions of a deleted topic's partitions, and the end offset of its deletion. */
   public record Reservation(long endOffset, List<Condition> conditions) {}

@@ -152,6 +152,7 @@ final class ImageEditor {
           editHandovers().detachProcess(getBroker(brokerId));
       case MetadataRecord.EndDetachedProcess(int brokerId) ->
           editHandovers().endDetachedProcess(brokerId);
+      case MetadataRecord.PresumeRestart(int brokerId) -> editHandovers().presumeRestart(brokerId);
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);

@@ -58,7 +58,9 @@ public final class MetadataFootprint {
         sizeBytes +=
             CONDITION_BYTES
                 + CONDITION_BROKER_BYTES
-                    * (condition.brokerIds().size() + condition.unverifiedIds().size());
+                    * (condition.brokerIds().size()
+                        + condition.unverifiedIds().size()
+                        + condition.unregisteredIds().size());
       }
     }
     return sizeBytes;

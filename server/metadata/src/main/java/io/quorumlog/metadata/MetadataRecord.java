@@ -142,6 +142,11 @@ public sealed interface MetadataRecord {
   @Since(6)
   record EndDetachedProcess(int brokerId) implements MetadataRecord {}
 
+  /** Precedes a {@link RegisterBroker} that is taken for a restart without a proof. */
+  @WireTag(85)
+  @Since(7)
+  record PresumeRestart(int brokerId) implements MetadataRecord {}
+
   /** A partition's initial state. */
   record NewPartition(int[] replicas, int leaderId, int isrMask) {}
 

@@ -176,10 +176,18 @@ public final class ClusterNode {
    * copy has no client endpoint in {@link SimulatedCluster}.
    */
   public ClusterNode startCopy(Simulator simulator, String host) {
+    return startCopy(simulator, host, host);
+  }
+
+  /** Like {@link #startCopy(Simulator, String)}, with the addresses of {@code advertisedHost}. */
+  public ClusterNode startCopy(Simulator simulator, String host, String advertisedHost) {
     SimulatedMachine copyMachine = simulator.addMachine(host);
     copyMachine.getDisk().restoreSnapshot(machine.getDisk().takeSnapshot());
     var copy = new ClusterNode(nodeId, role, copyMachine, settings, history);
-    copy.setSetting("listeners", "PLAINTEXT://%s:9092,INTERNAL://%s:9093".formatted(host, host));
+    copy.setSetting("listeners", "PLAINTEXT://%s:9092,INTERNAL://%s:9192".formatted(host, host));
+    copy.setSetting(
+        "advertised.listeners",
+        "PLAINTEXT://%1$s:9092,INTERNAL://%1$s:9192".formatted(advertisedHost));
     copy.start();
     return copy;
   }

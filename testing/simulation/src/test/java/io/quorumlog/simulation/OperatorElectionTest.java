@@ -59,6 +59,7 @@ class OperatorElectionTest {
     assertThat(cluster.getLeaderId(partition)).isEqualTo(PartitionState.NO_LEADER);
 
     assertThat(unregisterBroker(3)).isEqualTo(Errors.NONE);
+    new AdminRequests(cluster.createClient(Duration.ofSeconds(3)), 2).confirmStopped(3, _ -> {});
 
     cluster.waitUntil("broker 2 leads", () -> cluster.getLeaderId(partition) == 2);
     assertThat(unregisterBroker(3)).isEqualTo(Errors.BROKER_ID_NOT_REGISTERED);

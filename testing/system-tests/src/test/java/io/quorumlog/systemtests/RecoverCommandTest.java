@@ -80,6 +80,9 @@ class RecoverCommandTest {
   void goesOnWithoutMissingBrokerWhichThenSavesItsRecords() throws Exception {
     rollBackTwoBrokersInPowerLoss();
     assertThat(runRecover("--dry-run").output()).contains("Brokers [3] are down");
+    assertThat(runRecover().output()).contains("confirm-stopped --bootstrap-server HOST:PORT 3");
+    Commands.runQuorumlog("confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 3)
+        .getSuccessfulOutput();
 
     assertThat(runRecover().getSuccessfulOutput()).contains("Every partition has a leader");
 

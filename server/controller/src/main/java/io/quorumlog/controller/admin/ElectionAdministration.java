@@ -120,8 +120,10 @@ final class ElectionAdministration {
     return switch (RecoveryRule.evaluateAnswers(image, partitionId, state, answers)) {
       case Outcome.Electable(Election election) ->
           RecoveryRule.planElections(image, List.of(election));
-      case Outcome.AwaitsBrokers(Election election, _) ->
-          OperatorElections.planUncleanElections(image, List.of(election));
+      case Outcome.AwaitsBrokers(Election election, _) -> {
+        checkHandover(image, state);
+        yield OperatorElections.planUncleanElections(image, List.of(election));
+      }
       case Outcome.AwaitsStoppedOriginals(SortedSet<Integer> brokerIds) ->
           throw createHandoverRefusal(brokerIds);
       case Outcome.AwaitsAnswers _, Outcome.NoCompleteReplica _ ->
@@ -148,10 +150,7 @@ final class ElectionAdministration {
               .formatted(Arrays.toString(state.replicas())));
     }
     // Every registered replica has answered, so it has applied the leaderless epoch.
-    SortedSet<Integer> blockingIds = HandoverRule.findBlockingBrokers(image, state);
-    if (!blockingIds.isEmpty()) {
-      throw createHandoverRefusal(blockingIds);
-    }
+    checkHandover(image, state);
     int leaderId =
         RecoveryRule.selectBestReplica(
             image.getRecoveryStates().getState(partitionId), positionsByBrokerId);
@@ -170,6 +169,13 @@ final class ElectionAdministration {
                 state.getReplicaBit(leaderId),
                 /* mayLackRecords= */ true,
                 /* joinPositionsByBrokerId= */ Map.of())));
+  }
+
+  private static void checkHandover(ClusterImage image, PartitionState state) {
+    SortedSet<Integer> blockingIds = HandoverRule.findBlockingBrokers(image, state);
+    if (!blockingIds.isEmpty()) {
+      throw createHandoverRefusal(blockingIds);
+    }
   }
 
   private static ApiException createHandoverRefusal(SortedSet<Integer> brokerIds) {

@@ -64,7 +64,8 @@ final class StopConfirmations {
 
   private static void checkBroker(ClusterImage image, int brokerId) {
     Handovers handovers = image.getHandovers();
-    if (handovers.detachedProcessesByBrokerId().containsKey(brokerId)) {
+    if (handovers.detachedProcessesByBrokerId().containsKey(brokerId)
+        || handovers.presumedRestartOffsetsByBrokerId().containsKey(brokerId)) {
       return;
     }
     BrokerRegistration broker = image.getBroker(brokerId);

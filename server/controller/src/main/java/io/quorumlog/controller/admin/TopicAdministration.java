@@ -441,7 +441,8 @@ public final class TopicAdministration implements AdminOperations {
     List<MetadataRecord> records = new ArrayList<>(List.of(new DeleteTopic(topic.getId())));
     if (HandoverRule.isEnabled(image)) {
       records.add(
-          new MetadataRecord.ReserveTopicName(topic.getName(), HandoverRule.listConditions(topic)));
+          new MetadataRecord.ReserveTopicName(
+              topic.getName(), HandoverRule.listConditions(image, topic)));
     }
     return new Decision<>(records, TopicResult.SUCCESS);
   }

@@ -3,7 +3,6 @@ package io.quorumlog.controller.leadership;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
-import io.quorumlog.metadata.Handovers;
 import io.quorumlog.metadata.Handovers.Condition;
 import io.quorumlog.metadata.Handovers.DetachedProcess;
 import io.quorumlog.metadata.Handovers.Reservation;
@@ -12,11 +11,13 @@ import io.quorumlog.metadata.TopicImage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the brokers on which a deposed leader could still acknowledge, before a topic name or a
@@ -28,6 +29,10 @@ import java.util.stream.IntStream;
  * any process of any replica may have been the last one. An unverified member at a new address may
  * be a copy, whose original is the member that such a leader needs.
  *
+ * <p>An unverified member at its old address may be a copy too, but looks like any restart after a
+ * power loss. Such members suffice once no other member is absent, so that a cluster that has lost
+ * power needs no operator.
+ *
  * <p>The caller must know that the unfenced brokers in question have current metadata.
  */
 public final class HandoverRule {
@@ -38,29 +43,39 @@ public final class HandoverRule {
   }
 
   /** Returns the conditions under which no leader of {@code topic} can commit. */
-  public static List<Condition> listConditions(TopicImage topic) {
+  public static List<Condition> listConditions(ClusterImage image, TopicImage topic) {
     return IntStream.range(0, topic.getPartitionCount())
-        .mapToObj(index -> listConditions(topic.getPartition(index)))
+        .mapToObj(index -> listConditions(image, topic.getPartition(index)))
         .flatMap(List::stream)
         .distinct()
         .toList();
   }
 
-  private static List<Condition> listConditions(PartitionState state) {
+  private static List<Condition> listConditions(ClusterImage image, PartitionState state) {
     int[] memberIds = state.selectReplicas(state.isrMask() | state.elrMask());
     return memberIds.length > 0
         ? List.of(
             new Condition(
                 sortIds(memberIds),
                 sortIds(state.selectReplicas(state.elrMask() & state.unverifiedMask())),
-                /* includesEarlierProcesses= */ false))
+                /* includesEarlierProcesses= */ false,
+                listUnregisteredMembers(image, state)))
         : Arrays.stream(state.replicas())
             .mapToObj(
                 id ->
                     new Condition(
                         List.of(id),
                         /* unverifiedIds= */ List.of(),
-                        /* includesEarlierProcesses= */ true))
+                        /* includesEarlierProcesses= */ true,
+                        /* unregisteredIds= */ List.of()))
+            .toList();
+  }
+
+  private static List<Integer> listUnregisteredMembers(ClusterImage image, PartitionState state) {
+    return image.getFeatures().level() < FeatureLevels.RECORDS_PRESUMED_RESTARTS
+        ? List.of()
+        : sortIds(state.selectReplicas(state.getFormerMemberMask())).stream()
+            .filter(brokerId -> image.getBroker(brokerId) == null)
             .toList();
   }
 
@@ -68,10 +83,20 @@ public final class HandoverRule {
     return Arrays.stream(brokerIds).sorted().boxed().toList();
   }
 
-  /** Returns the brokers that prevent an election in the leaderless partition. */
+  /** Returns the brokers that prevent an unclean election in the leaderless partition. */
   public static SortedSet<Integer> findBlockingBrokers(ClusterImage image, PartitionState state) {
     return isEnabled(image)
-        ? findBlockingBrokers(image, listConditions(state), Long.MAX_VALUE)
+        ? findBlockingBrokers(image, listConditions(image, state), Long.MAX_VALUE)
+        : new TreeSet<>();
+  }
+
+  /**
+   * Returns the brokers that prevent any election in the leaderless partition. Unlike {@link
+   * #findBlockingBrokers(ClusterImage, PartitionState)}, it trusts every presumed restart.
+   */
+  static SortedSet<Integer> findStaleMembers(ClusterImage image, PartitionState state) {
+    return isEnabled(image)
+        ? findStaleMembers(image, listConditions(image, state), Long.MAX_VALUE)
         : new TreeSet<>();
   }
 
@@ -124,7 +149,24 @@ public final class HandoverRule {
   /** {@code conditions} name the processes that were registered just before {@code endOffset}. */
   private static SortedSet<Integer> findBlockingBrokers(
       ClusterImage image, List<Condition> conditions, long endOffset) {
-    SortedSet<Integer> brokerIds = new TreeSet<>();
+    NavigableSet<Integer> brokerIds = findStaleMembers(image, conditions, endOffset);
+    for (Condition condition : conditions) {
+      if (condition.brokerIds().stream()
+          .allMatch(
+              id ->
+                  mayRunStale(image, id, condition, endOffset)
+                      || isRestartPresumed(image, id, condition, endOffset))) {
+        Stream.concat(condition.brokerIds().stream(), condition.unregisteredIds().stream())
+            .filter(id -> isAbsent(image, id))
+            .forEach(brokerIds::add);
+      }
+    }
+    return brokerIds;
+  }
+
+  private static NavigableSet<Integer> findStaleMembers(
+      ClusterImage image, List<Condition> conditions, long endOffset) {
+    NavigableSet<Integer> brokerIds = new TreeSet<>();
     for (Condition condition : conditions) {
       if (condition.brokerIds().stream()
           .allMatch(id -> mayRunStale(image, id, condition, endOffset))) {
@@ -141,15 +183,26 @@ public final class HandoverRule {
             brokerIds, brokerIds.stream().map(String::valueOf).collect(Collectors.joining(" ")));
   }
 
+  private static boolean isAbsent(ClusterImage image, int brokerId) {
+    BrokerRegistration broker = image.getBroker(brokerId);
+    return (broker == null || broker.state() == BrokerRegistration.State.FENCED)
+        && !image.getHandovers().stoppedBrokerIds().contains(brokerId);
+  }
+
+  private static boolean isRestartPresumed(
+      ClusterImage image, int brokerId, Condition condition, long endOffset) {
+    Long restartOffset = image.getHandovers().presumedRestartOffsetsByBrokerId().get(brokerId);
+    return restartOffset != null
+        && (restartOffset >= endOffset || condition.unverifiedIds().contains(brokerId));
+  }
+
   private static boolean mayRunStale(
       ClusterImage image, int brokerId, Condition condition, long endOffset) {
-    Handovers handovers = image.getHandovers();
-    BrokerRegistration broker = image.getBroker(brokerId);
-    if ((broker == null || broker.state() == BrokerRegistration.State.FENCED)
-        && !handovers.stoppedBrokerIds().contains(brokerId)) {
+    if (isAbsent(image, brokerId)) {
       return true;
     }
-    DetachedProcess detached = handovers.detachedProcessesByBrokerId().get(brokerId);
+    BrokerRegistration broker = image.getBroker(brokerId);
+    DetachedProcess detached = image.getHandovers().detachedProcessesByBrokerId().get(brokerId);
     return detached != null
         && (condition.includesEarlierProcesses()
             || detached.endOffset() >= endOffset

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.controllerclient.EndedIncarnation;
 import io.quorumlog.controllerclient.message.ControllerRequest.Register;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A final WAL position proves that a process has ended: it wrote that position at its shutdown,
  * or its successor read it from the same kernel's memory while holding the directory's lock. A
  * power loss leaves no proof. A process that has its predecessor's current directory and its
- * address is therefore taken for a restart.
+ * address is therefore presumed to be a restart.
  */
 final class ProcessSuccession {
   private ProcessSuccession() {}
@@ -29,6 +30,7 @@ final class ProcessSuccession {
     if (!HandoverRule.isEnabled(image)) {
       return records;
     }
+    boolean isRestartPresumed = false;
     DetachedProcess detached =
         image.getHandovers().detachedProcessesByBrokerId().get(request.brokerId());
     if (detached != null
@@ -37,6 +39,7 @@ final class ProcessSuccession {
             detached.incarnationId(),
             request.internalEndpoint().equals(detached.internalEndpoint()))) {
       records.add(new MetadataRecord.EndDetachedProcess(request.brokerId()));
+      isRestartPresumed = !hasEnded(request, detached.incarnationId(), false);
     }
     BrokerRegistration previous = image.getBroker(request.brokerId());
     if (previous != null
@@ -46,6 +49,12 @@ final class ProcessSuccession {
             request.internalEndpoint().equals(previous.internalEndpoint())
                 && !(diskCheck instanceof DiskCheck.RolledBack))) {
       records.add(new MetadataRecord.DetachProcess(request.brokerId()));
+    } else if (previous != null && !hasEnded(request, previous.incarnationId(), false)) {
+      isRestartPresumed = true;
+    }
+    if (isRestartPresumed
+        && image.getFeatures().level() >= FeatureLevels.RECORDS_PRESUMED_RESTARTS) {
+      records.add(new MetadataRecord.PresumeRestart(request.brokerId()));
     }
     return records;
   }

@@ -98,7 +98,10 @@ public final class RecoveryRule {
       ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
     Outcome outcome = compareLogs(image, partitionId, state, answers);
     if (outcome instanceof Outcome.Electable || outcome instanceof Outcome.AwaitsBrokers) {
-      SortedSet<Integer> blockingIds = HandoverRule.findBlockingBrokers(image, state);
+      SortedSet<Integer> blockingIds =
+          outcome instanceof Outcome.Electable(Election election) && election.mayLackRecords()
+              ? HandoverRule.findBlockingBrokers(image, state)
+              : HandoverRule.findStaleMembers(image, state);
       if (!blockingIds.isEmpty()) {
         return new Outcome.AwaitsStoppedOriginals(blockingIds);
       }

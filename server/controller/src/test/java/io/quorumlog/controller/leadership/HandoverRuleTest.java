@@ -108,7 +108,7 @@ class HandoverRuleTest {
   private void reserveName() {
     applyRecord(
         new MetadataRecord.ReserveTopicName(
-            "orders", List.of(new Condition(List.of(1), List.of(), false))));
+            "orders", List.of(new Condition(List.of(1), List.of(), false, List.of()))));
   }
 
   /** Each process follows a power loss of the previous one on its directory. */

@@ -242,9 +242,12 @@ final class RecoveryRun {
     ledgers.values().forEach(RecoveryLedger::recordIntervention);
     List<Object> outcomes = new ArrayList<>();
     for (int brokerId : REPLICA_IDS) {
-      if (unregistersBrokers && !cluster.getBroker(brokerId).getMachine().isRunning()) {
+      if (cluster.getBroker(brokerId).getMachine().isRunning()) {
+        continue;
+      }
+      new AdminRequests(client, OPERATOR_BROKER_ID).confirmStopped(brokerId, _ -> {});
+      if (unregistersBrokers) {
         LOG.info("Unregistering broker {}", brokerId);
-        new AdminRequests(client, OPERATOR_BROKER_ID).confirmStopped(brokerId, _ -> {});
         var request = new UnregisterBrokerRequestData().setBrokerId(brokerId);
         client.sendRequest(
             OPERATOR_BROKER_ID, request, 0, UnregisterBrokerResponseData.class, _ -> {});

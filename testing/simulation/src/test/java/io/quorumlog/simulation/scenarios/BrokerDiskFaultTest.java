@@ -154,6 +154,7 @@ class BrokerDiskFaultTest {
     assertThat(scenario.getState().leaderId()).isOne();
     injectFault(1, DiskFault.RECENT_ROLLBACK);
     scenario.startBrokers(1, 2);
+    recovery.confirmStopped(3);
     scenario.waitForIsr(1, 2);
 
     scenario.startBrokers(3);

@@ -80,6 +80,7 @@ class CancelledMoveTest {
     scenario.waitForIsr();
     scenario.startBrokers(1, 2);
     scenario.assertStaysLeaderless();
+    recovery.confirmStopped(3);
     if (unregistersBroker) {
       recovery.unregisterBroker(3);
     } else {

@@ -51,6 +51,7 @@ class ClusterPowerLossTest {
         .filter(node -> !node.equals(missing))
         .forEach(scenario::startNode);
     scenario.runForMillis(10_000);
+    new RecoveryScenario(scenario).confirmStopped(missing.getId());
 
     assertBecomesWritable(
         () -> assertThat(scenario.electUncleanLeaders()).containsOnly(Errors.NONE));

@@ -157,6 +157,7 @@ class FullBrokerTest {
     scenario.startBrokers(1, 2);
     scenario.assertStaysLeaderless();
 
+    new RecoveryScenario(scenario).confirmStopped(3);
     scenario.electUncleanLeaders();
     assertThat(scenario.waitForLeader()).isOne();
     scenario.runForMillis(1000);

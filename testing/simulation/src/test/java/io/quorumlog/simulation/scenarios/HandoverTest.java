@@ -7,6 +7,7 @@ import io.quorumlog.metadata.MetadataFootprint;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicDeletions;
+import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.MetadataRecoveryProcedure;
 import io.quorumlog.simulation.client.Acks;
@@ -20,7 +21,9 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name or a partition is needed elsewhere while its replicas reach no other node. */
 class HandoverTest {
@@ -163,6 +166,64 @@ class HandoverTest {
     assertThat(scenario.electUncleanLeaders()).containsExactly(Errors.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void electsCopyAtTheSameAddressOnlyAfterConfirmationOfOneMember(int stoppedId) {
+    isolateIsr();
+    startCopyAtAddressOfBroker1();
+
+    assertThat(scenario.electUncleanLeaders())
+        .containsExactly(Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE);
+    stopAndConfirm(stoppedId);
+    assertThat(scenario.electUncleanLeaders()).containsExactly(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void electsNoCopyAtTheSameAddressWhileUnregisteredMemberMayRun(int stoppedId) {
+    isolateIsr();
+    recovery.unregisterBroker(2);
+    startCopyAtAddressOfBroker1();
+
+    assertThat(scenario.getState().leaderId()).isEqualTo(PartitionState.NO_LEADER);
+    stopAndConfirm(stoppedId);
+    scenario.cluster.waitUntil(
+        "a broker leads", () -> scenario.getState().leaderId() != PartitionState.NO_LEADER);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void reservesNameAlthoughCopyHasTakenTheAddressOfOneMember(
+      boolean startsBeforeDeletion, boolean unregistersOtherMember) {
+    isolateIsr();
+    if (unregistersOtherMember) {
+      recovery.unregisterBroker(2);
+    }
+    if (startsBeforeDeletion) {
+      startCopyAtAddressOfBroker1();
+    }
+    deleteTopic("orders");
+    if (!startsBeforeDeletion) {
+      startCopyAtAddressOfBroker1();
+    }
+
+    assertThat(createTopic("orders")).isEqualTo(Errors.POLICY_VIOLATION);
+    stopAndConfirm(2);
+    assertThat(createTopic("orders")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail("the controllers receive the same messages after a power loss of the replica")
+  void electsNoCopyThatHasTakenTheAddressOfSoleReplica() {
+    TopicPartition partition = scenario.cluster.createPartition("sole", List.of(1));
+    scenario.cluster.stopCheckingHistory();
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
+    scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
+    startCopyAtAddressOfBroker1();
+
+    assertThat(scenario.cluster.getLeaderId(partition)).isEqualTo(PartitionState.NO_LEADER);
+  }
+
   @Test
   void electsCopyOfCleanlyStoppedBrokerAtOnce() {
     TopicPartition partition = scenario.cluster.createPartition("sole", List.of(1));
@@ -256,6 +317,29 @@ class HandoverTest {
     scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
     scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
     scenario.cluster.getBroker(1).startCopy(scenario.simulator, "copy");
+    scenario.cluster.waitUntil("the copy is active", () -> !scenario.cluster.isFenced(1));
+    scenario.runForMillis(5000);
+  }
+
+  /** The copy reaches the nodes that its original does not, and they reach it at that address. */
+  private void startCopyAtAddressOfBroker1() {
+    SimulatedMachine original = scenario.getMachine(1);
+    SimulatedMachine copy =
+        scenario
+            .cluster
+            .getBroker(1)
+            .startCopy(scenario.simulator, "copy", original.getHost())
+            .getMachine();
+    scenario.network.setDnsRecord(original, copy);
+    scenario.network.partition(
+        List.of(copy),
+        scenario.cluster.getNodes().stream()
+            .map(ClusterNode::getMachine)
+            .filter(
+                machine ->
+                    machine.equals(original)
+                        || !scenario.network.isLinkUp(machine, scenario.getMachine(4)))
+            .toList());
     scenario.cluster.waitUntil("the copy is active", () -> !scenario.cluster.isFenced(1));
     scenario.runForMillis(5000);
   }

@@ -170,6 +170,7 @@ class PartitionRecoveryTest {
                 .blockedCountsByBrokerId())
         .isEqualTo(Map.of(missingId, 1));
 
+    new RecoveryScenario(scenario).confirmStopped(missingId);
     assertThat(scenario.electUncleanLeaders()).containsOnly(Errors.NONE).hasSizeGreaterThan(1);
 
     assertServesWithIsr(IntStream.of(1, 2, 3).filter(id -> id != missingId).toArray());
@@ -202,6 +203,7 @@ class PartitionRecoveryTest {
     List<String> lostValues = List.copyOf(values.subList(2, values.size()));
     startAllNodesExcept(3);
     scenario.assertStaysLeaderless();
+    new RecoveryScenario(scenario).confirmStopped(3);
     if (unregisters) {
       new RecoveryScenario(scenario).unregisterBroker(3);
     } else {
@@ -223,6 +225,7 @@ class PartitionRecoveryTest {
     rollBackTwoReplicasInPowerLoss();
     startAllNodesExcept(3);
     scenario.assertStaysLeaderless();
+    new RecoveryScenario(scenario).confirmStopped(3);
     scenario.electUncleanLeaders();
     scenario.<AlterPartitionReassignmentsResponseData>callClient(
         callback ->

@@ -91,12 +91,16 @@ record RecoveryScenario(Scenario scenario) {
 
   /** Gives up a stopped broker as docs/emergencies.md says. */
   void confirmStoppedAndUnregister(int brokerId) {
+    confirmStopped(brokerId);
+    unregisterBroker(brokerId);
+  }
+
+  void confirmStopped(int brokerId) {
     assertThat(scenario.getMachine(brokerId).isRunning()).isFalse();
     Outcome<IncrementalAlterConfigsResponseData> outcome =
         scenario.callClient(
             callback -> new AdminRequests(scenario.client, 4).confirmStopped(brokerId, callback));
     assertThat(outcome.error()).isEqualTo(Errors.NONE);
-    unregisterBroker(brokerId);
   }
 
   /** Precedes an unclean election after disks were replaced, as docs/emergencies.md says. */

@@ -142,6 +142,7 @@ class ReturningReplicaTest {
     scenario.waitForIsr();
     scenario.startBrokers(1, 2);
     scenario.assertStaysLeaderless();
+    recovery.confirmStopped(3);
     scenario.electUncleanLeaders();
     scenario.produceValues(Scenario.createValues("new", 10));
     recovery.deleteRecordsBefore(35);
