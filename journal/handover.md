@@ -71,3 +71,4 @@ a controller outage, in which they must keep acknowledging. The same holds if so
 - A cleanly stopped sole replica needs the statement too, because the metadata does not record that a shutdown has completed.
 - Level 5 stores none of this, so it waits only for unfenced brokers. A model-run test deleted a topic there during a cut, raised the level, and lost 20 of 20 writes to its successor.
   The raise now needs every registered broker to have applied all deletions. A broker that was unregistered at level 5 has left no trace to wait for.
+  Release 0.7.0 [no longer runs at that level](dropping-level-5.md).

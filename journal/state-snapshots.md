@@ -32,6 +32,7 @@ Each link sends one snapshot at a time, which bounds those copies.
 
 The plan was to delete all derivation from headers. Feature level 5 cannot store a snapshot's offset, and its logs must stay usable by the previous release after a rollback.
 So `DELETED_BATCH` and `FirstSequenceField` remain until that level is dropped. `RecentBatches`, `lastGapEndOffset` and `reclassifyGap` also serve a sole replica's rebuild of a compacted log, which without the retained headers would store a retry twice.
+Release 0.7.0 has [dropped the level](dropping-level-5.md), and the exemption in `ProducerAgreement` below.
 
 ## Limits
 

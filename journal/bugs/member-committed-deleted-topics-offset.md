@@ -14,7 +14,7 @@ Refusing only the partition was rejected: Java retries that error until its time
 was rejected too: it would disturb every pattern subscriber, although most names never return.
 
 **Not covered.** A consumer that assigns its own partitions is no member, so the coordinator cannot know what it has read. That is listed as a client defect:
-on Kafka 4.4.0, a Java 4.4 `assign()` consumer that had read 1,000 records committed 1,000 to the empty successor too. With `group.protocol=consumer` its commit timed out there. At level 5 the offset is not stored, so a coordinator change
-between the deletion and the commit hides the deletion. So do 1,000 further deletions.
+on Kafka 4.4.0, a Java 4.4 `assign()` consumer that had read 1,000 records committed 1,000 to the empty successor too. With `group.protocol=consumer` its commit timed out there.
+1,000 further deletions hide the deletion. So did a coordinator change at level 5, which [is no longer supported](../dropping-level-5.md).
 
 **Test.** `RecreatedTopicCommitTest`.

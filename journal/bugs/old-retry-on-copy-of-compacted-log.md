@@ -10,7 +10,7 @@ producer continued after a gap.
 
 **Fix:** From feature level 6 on, a copy gets a [state snapshot](../state-snapshots.md).
 
-**The first fix, which level 5 keeps:** A header without records now carries its producer's first stored sequence in its unused base timestamp (`FirstSequenceField`). That covers the headers that compaction has emptied.
+**The first fix, which now serves only a rebuild from the log:** A header without records now carries its producer's first stored sequence in its unused base timestamp (`FirstSequenceField`). That covers the headers that compaction has emptied.
 It also covers those that a leader sends for batches below its start offset, where a copy had the same defect.
 
 It misses a producer with no emptied header, because its last five batches have kept records. Kafka gives the sequence error for every retry of that age.

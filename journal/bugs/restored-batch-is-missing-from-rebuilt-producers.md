@@ -15,4 +15,4 @@ A rebuild that waited for the restore instead would refuse idempotent batches un
 Feature level 5 has no such field. There the rebuild waits for the restore or the deletion, as it does at a bad sector of a segment.
 
 **Test.** `ProducerSpillTest`: `rebuildsProducersAgainAfterSkippedBatchIsRestored` and `restoreKeepsProducersThatWereRebuiltBeforeBatchWasSkipped`.
-`acceptsNoRetryOfSkippedBatchBeforeItIsRestored` and `rebuildWaitsForRestoreOfSkippedBatchAtLevel5` cover the second fix.
+`acceptsNoRetryOfSkippedBatchBeforeItIsRestored` covers the second fix.

@@ -30,14 +30,8 @@ public final class FeatureLevels {
   /** The lowest level whose listed deletions have topic ids. */
   public static final int DELETED_TOPIC_IDS = 6;
 
-  /** The lowest level at which a group's record holds each distinct list of topic names once. */
-  public static final int SHARES_TOPIC_LISTS = 6;
-
   /** The lowest level at which a node may have several data directories: see {@link BrokerIds}. */
   public static final int SEVERAL_DIRECTORIES = 7;
-
-  /** The lowest level with transactions. */
-  public static final int TRANSACTIONS = 6;
 
   /** The lowest level whose metadata records the brokers on which a deposed leader may run. */
   public static final int RECORDS_HANDOVERS = 6;
@@ -55,10 +49,10 @@ public final class FeatureLevels {
   public static final int RECORDS_PRESUMED_RESTARTS = 7;
 
   /**
-   * The lowest level at which this release runs. It reads the metadata of the lower levels, and its
-   * first active controller raises such a cluster to this level.
+   * The lowest level at which this release runs. It reads the data of the lower levels, and its
+   * first active controller raises such a cluster to this level after {@code quorumlog convert}.
    */
-  public static final int MIN_SUPPORTED = 5;
+  public static final int MIN_SUPPORTED = 6;
 
   public static final int LATEST = 7;
 

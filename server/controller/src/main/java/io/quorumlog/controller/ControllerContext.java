@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.liveness.LivenessMonitor;
 import io.quorumlog.controller.load.LoadReports;
@@ -8,7 +9,11 @@ import io.quorumlog.raft.Voter;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 
-/** The parts of a controller that persist across its leader epochs. */
+/**
+ * The parts of a controller that persist across its leader epochs.
+ *
+ * @param isStopConfirmed whether its data directory has the {@link StoredLevels#STOP_CONFIRMATION_FILE_NAME}
+ */
 record ControllerContext(
     NodeRuntime runtime,
     EventLoop loop,
@@ -19,4 +24,4 @@ record ControllerContext(
     LivenessMonitor liveness,
     DeletedTopicNames deletedNames,
     LoadReports loadReports,
-    AdminOperations adminOperations) {}
+    AdminOperations adminOperations, boolean isStopConfirmed) {}

@@ -1,5 +1,9 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.StartupException;
+import io.quorumlog.runtime.Disk;
+import java.io.IOException;
+import io.quorumlog.common.wire.StoredLevels;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.ProcessDescription;
@@ -128,7 +132,7 @@ public final class ControllerNode implements Node {
             liveness,
             new DeletedTopicNames(loop, loader, liveness),
             loadReports,
-            adminOperations);
+            adminOperations, isStopConfirmed(runtime.getDisk()));
 
     loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);
     loop.getNetwork()
@@ -196,6 +200,14 @@ public final class ControllerNode implements Node {
   @Override
   public void shutDown(Runnable onStopped) {
     context.loop().execute(() -> context.voter().shutDown(onStopped));
+  }
+
+  private static boolean isStopConfirmed(Disk disk) {
+    try {
+      return disk.containsFile(StoredLevels.STOP_CONFIRMATION_FILE_NAME);
+    } catch (IOException e) {
+      throw new StartupException("cannot read %s: %s".formatted(disk.getPath(), e), e);
+    }
   }
 
   private void handleLeaderChange(int leaderEpoch, int leaderId) {

@@ -29,11 +29,8 @@ import org.slf4j.LoggerFactory;
  * new topic as one for the old topic, acknowledge it, and delete it.
  *
  * <p>Those brokers must also have applied all fencings and coordinator changes, so that none still
- * follows a deposed leader. Standbys keep the same reservations, and a snapshot lists the latest
- * deletions.
- *
- * <p>The image's own reservation also covers the other brokers. It is released once {@link
- * HandoverRule} finds that none of them can acknowledge without an unfenced one.
+ * follows a deposed leader. The image holds the reservation. It is released once {@link
+ * HandoverRule} also finds that none of the other brokers can acknowledge without an unfenced one.
  */
 final class DeletedTopicNames {
   private static final Logger LOG = LoggerFactory.getLogger(DeletedTopicNames.class);
@@ -48,14 +45,6 @@ final class DeletedTopicNames {
   private final MetadataView committed;
   private final LivenessMonitor liveness;
   private final LogThrottle logThrottle = new LogThrottle();
-
-  /** The end offset of the entry that deleted each reserved name. */
-  private final Map<String, Long> endOffsetsByName = new HashMap<>();
-
-  /**
-   * The end offset of the last deletion whose name is unknown. Unless it is 0, all are reserved.
-   */
-  private long unknownNameEndOffset;
 
   /** The end offset of the last entry that changed a broker or a coordinator. */
   private long roleChangeEndOffset;
@@ -79,13 +68,7 @@ final class DeletedTopicNames {
   void applyDelta(MetadataDelta delta) {
     ClusterImage previous = delta.previousImage();
     long endOffset = delta.image().getEndOffset();
-    for (UUID topicId : delta.deletedTopicIds()) {
-      endOffsetsByName.put(Objects.requireNonNull(previous.getTopic(topicId)).getName(), endOffset);
-    }
     boolean isSnapshot = endOffset > previous.getEndOffset() + 1;
-    if (isSnapshot) {
-      reserveSkippedNames(delta.image().getTopicDeletions(), previous.getEndOffset());
-    }
     if (isSnapshot || !delta.changedBrokerIds().isEmpty() || changesCoordinator(delta)) {
       roleChangeEndOffset = endOffset;
     }
@@ -113,16 +96,6 @@ final class DeletedTopicNames {
     return false;
   }
 
-  /** Returns whether an unfenced broker may lack a deletion that {@code pendingImage} has. */
-  boolean isDeletionPending(ClusterImage pendingImage) {
-    return unknownNameEndOffset > 0
-        || !endOffsetsByName.isEmpty()
-        || !pendingImage
-            .getTopicDeletions()
-            .findNamesDeletedAfter(committed.getImage().getEndOffset())
-            .isEmpty();
-  }
-
   /** Returns the record that releases the names whose conditions hold, or none. */
   List<MetadataRecord> planRelease(ClusterImage pendingImage) {
     Map<String, Reservation> pending = pendingImage.getHandovers().reservationsByName();
@@ -138,25 +111,8 @@ final class DeletedTopicNames {
 
   /** A name that other brokers block does not wait: its creation fails, and names those brokers. */
   private boolean waitsForUnfencedBroker(ClusterImage pendingImage, String name) {
-    return (isReserved(name) || pendingImage.getHandovers().reservationsByName().containsKey(name))
+    return pendingImage.getHandovers().reservationsByName().containsKey(name)
         && HandoverRule.findBlockingBrokers(pendingImage, name).isEmpty();
-  }
-
-  private void reserveSkippedNames(TopicDeletions history, long previousEndOffset) {
-    for (TopicDeletions.Deletion deletion : history.deletions()) {
-      if (deletion.endOffset() > previousEndOffset) {
-        endOffsetsByName.put(deletion.topicName(), deletion.endOffset());
-      }
-    }
-    if (history.omittedEndOffset() > previousEndOffset) {
-      unknownNameEndOffset = history.omittedEndOffset();
-    }
-  }
-
-  private boolean isReserved(String name) {
-    return unknownNameEndOffset > 0
-        || endOffsetsByName.containsKey(name)
-        || committed.getImage().getTopic(name) != null;
   }
 
   private static boolean changesCoordinator(MetadataDelta delta) {
@@ -171,10 +127,7 @@ final class DeletedTopicNames {
   }
 
   private void scheduleCheck() {
-    if (!checkScheduled
-        && (unknownNameEndOffset > 0
-            || !endOffsetsByName.isEmpty()
-            || !committed.getImage().getHandovers().reservationsByName().isEmpty())) {
+    if (!checkScheduled && !committed.getImage().getHandovers().reservationsByName().isEmpty()) {
       checkScheduled = true;
       loop.schedule(
           MaintenanceTasks.INTERVAL_NANOS, () -> liveness.collectContacts(this::releaseNames));
@@ -192,15 +145,10 @@ final class DeletedTopicNames {
       }
     }
     long releasedEndOffset = minAppliedOffset >= roleChangeEndOffset ? minAppliedOffset : 0;
-    if (unknownNameEndOffset <= releasedEndOffset) {
-      unknownNameEndOffset = 0;
-    }
     releasableReservations =
         HandoverRule.findReleasableNames(committed.getImage(), releasedEndOffset);
-    boolean hasReleased =
-        endOffsetsByName.values().removeIf(endOffset -> endOffset <= releasedEndOffset);
     checksWithoutReleaseCount =
-        hasReleased || releasedEndOffset >= committed.getImage().getEndOffset()
+        !releasableReservations.isEmpty() || releasedEndOffset >= committed.getImage().getEndOffset()
             ? 0
             : checksWithoutReleaseCount + 1;
     checkScheduled = false;

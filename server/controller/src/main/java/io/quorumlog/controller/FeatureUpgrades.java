@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.StartupException;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.controller.leadership.HandoverRule;
@@ -27,31 +28,40 @@ final class FeatureUpgrades {
 
   /**
    * Returns the record that raises a log below {@code ownLevels} into that range. A new cluster
-   * starts at the highest level. An existing one gets the lowest, which every running node supports
-   * because it has this controller's protocol version.
+   * starts at the highest level, and an existing one gets the lowest.
+   *
+   * <p>The metadata of a lower level does not record the processes that may still serve a deleted
+   * topic or a replaced leadership, so only an operator can state that none runs.
+   *
+   * @throws StartupException if an existing cluster needs the record and {@code isStopConfirmed} is
+   *     false
    */
-  static List<MetadataRecord> planInitialLevel(ClusterImage image, FeatureRange ownLevels) {
+  static List<MetadataRecord> planInitialLevel(
+      ClusterImage image, FeatureRange ownLevels, boolean isStopConfirmed) {
     int currentLevel = image.getFeatures().level();
     if (currentLevel >= ownLevels.minLevel()) {
       return List.of();
     }
     boolean isNewCluster = currentLevel == FeatureLevels.UNSET && image.getBrokers().isEmpty();
+    if (!isNewCluster && !isStopConfirmed) {
+      throw new StartupException(
+          "%s, or stop all nodes and run 'quorumlog convert --confirm-stopped' on each data directory"
+              .formatted(ownLevels.describeMismatch(currentLevel)));
+    }
     int level = isNewCluster ? ownLevels.maxLevel() : ownLevels.minLevel();
     LOG.info("Setting {}={}", FeatureLevels.FEATURE_NAME, level);
     return List.of(new MetadataRecord.SetFeatureLevel(level));
   }
 
-  /** {@code isDeletionPending} is {@link DeletedTopicNames#isDeletionPending}. */
   static Decision<ControllerResponse> decideUpgrade(
       ClusterImage image,
       QuorumDescription quorum,
-      boolean isDeletionPending,
       ControllerRequest.RaiseFeatureLevel request) {
     int currentLevel = image.getFeatures().level();
     String refusal =
         request.level() == currentLevel
             ? null
-            : findRefusal(image, quorum, isDeletionPending, request.level());
+            : findRefusal(image, quorum, request.level());
     if (refusal != null) {
       return new Decision<>(List.of(), new ControllerResponse.Rejected(refusal));
     }
@@ -65,7 +75,7 @@ final class FeatureUpgrades {
   }
 
   private static @Nullable String findRefusal(
-      ClusterImage image, QuorumDescription quorum, boolean isDeletionPending, int level) {
+      ClusterImage image, QuorumDescription quorum, int level) {
     FeatureImage features = image.getFeatures();
     if (level < features.level()) {
       return "The level cannot be lowered from %d to %d, because the metadata log may hold records that need it."
@@ -82,22 +92,11 @@ final class FeatureUpgrades {
         blockingNodes.add("controller %d supports %s".formatted(controller.nodeId(), range));
       }
     }
-    // Those deletions have reserved no names, so every broker must be known to have applied them.
-    boolean hasUnreservedNames =
-        !HandoverRule.isEnabled(image) && !image.getTopicDeletions().deletions().isEmpty();
     for (BrokerRegistration broker : image.getBrokers()) {
       FeatureRange range = features.getBrokerRange(broker.brokerId());
       if (!range.containsLevel(level)) {
         blockingNodes.add("broker %d supports %s".formatted(broker.brokerId(), range));
-      } else if (hasUnreservedNames && broker.state() == BrokerRegistration.State.FENCED) {
-        blockingNodes.add(
-            "broker %d is fenced and may still serve a deleted topic (reconnect it, or stop and unregister it)"
-                .formatted(broker.brokerId()));
       }
-    }
-    if (blockingNodes.isEmpty() && hasUnreservedNames && isDeletionPending) {
-      return "Level %d is blocked, because a broker may still serve a deleted topic: repeat the request."
-          .formatted(level);
     }
     return blockingNodes.isEmpty()
         ? null

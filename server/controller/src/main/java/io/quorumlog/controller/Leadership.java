@@ -70,7 +70,7 @@ final class Leadership {
             context.config().adminQueueSize(),
             context.runtime().getMemoryBudget());
     pipeline.appendRecords(
-        FeatureUpgrades.planInitialLevel(pipeline.getImage(), context.config().supportedLevels()));
+        FeatureUpgrades.planInitialLevel(pipeline.getImage(), context.config().supportedLevels(), context.isStopConfirmed()));
     // No broker may become active, and refuse that user, before it exists.
     pipeline.appendRecords(context.adminOperations().planInitialUser(pipeline.getImage()));
     pipeline.appendRecords(
@@ -166,7 +166,6 @@ final class Leadership {
                       FeatureUpgrades.decideUpgrade(
                           pipeline.getImage(),
                           quorum,
-                          context.deletedNames().isDeletionPending(pipeline.getImage()),
                           upgrade),
                       responder));
       case ControllerRequest.Administer administer -> {

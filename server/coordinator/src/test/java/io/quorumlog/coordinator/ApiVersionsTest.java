@@ -90,15 +90,6 @@ class ApiVersionsTest {
   }
 
   @Test
-  void refusesTransactionsWithAnErrorThatEachClientTreatsAsFatal() {
-    assertThat(findCoordinator(1).errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
-    client.maxVersion = 2;
-    assertThat(findCoordinator(1).errorCode())
-        .isEqualTo(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code());
-    assertThat(findCoordinator(1).errorMessage()).contains("does not support transactions");
-  }
-
-  @Test
   void filtersGroupsByState() {
     GroupClient.rebalanceGroup(client);
     new GroupClient(fixture, "offsets-only").commitOffset(0, 1);

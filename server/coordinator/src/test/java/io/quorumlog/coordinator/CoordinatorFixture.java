@@ -2,6 +2,7 @@ package io.quorumlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
@@ -91,6 +92,7 @@ final class CoordinatorFixture {
     values.putIfAbsent("group.consumer.assignment.hold.ms", "0");
     settings = new Settings(values);
     metadata = new MetadataLoader(loop);
+    applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.MIN_SUPPORTED));
     for (int brokerId : BROKER_IDS) {
       Endpoint endpoint = new Endpoint("broker-" + brokerId, 9092);
       UUID id = new UUID(1, brokerId);

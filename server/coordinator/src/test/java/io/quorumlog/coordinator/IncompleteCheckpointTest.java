@@ -2,6 +2,7 @@ package io.quorumlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
@@ -32,11 +33,14 @@ class IncompleteCheckpointTest {
     fixture.partition.refusalCondition =
         record -> record instanceof CheckpointChunk && random.nextBoolean();
     long verifiedStartOffset = 0;
-    for (int offset = 0; offset < 1500; offset++) {
+    int trimCount = 0;
+    // 1,500 commits last only as long as the backoffs of ten refusals.
+    for (int offset = 0; offset < 15_000; offset++) {
       assertThat(new GroupClient(fixture, "group-" + offset % 4).commitOffset(0, offset))
           .isEqualTo(Errors.NONE);
       if (fixture.partition.getStartOffset() > verifiedStartOffset) {
         verifiedStartOffset = fixture.partition.getStartOffset();
+        trimCount++;
         restartCoordinator(fixture);
         for (int expected = offset - 3; expected <= offset; expected++) {
           assertThat(new GroupClient(fixture, "group-" + expected % 4).readOffset(0))
@@ -44,7 +48,7 @@ class IncompleteCheckpointTest {
         }
       }
     }
-    assertThat(verifiedStartOffset).isPositive();
+    assertThat(trimCount).isGreaterThanOrEqualTo(3);
   }
 
   @Test
@@ -122,9 +126,9 @@ class IncompleteCheckpointTest {
         };
     IntStream.range(0, GROUP_COUNT)
         .forEach(index -> writer.accept(createCommit(fixture, index, 10)));
-    byte[] earlier = store.captureCheckpoint(FeatureLevels.MIN_SUPPORTED).get();
+    byte[] earlier = store.captureCheckpoint(StoredLevels.IMPLICIT_LEVEL).get();
     writer.accept(createCommit(fixture, 0, 20));
-    byte[] later = store.captureCheckpoint(FeatureLevels.MIN_SUPPORTED).get();
+    byte[] later = store.captureCheckpoint(StoredLevels.IMPLICIT_LEVEL).get();
     int boundaryIndex = later.length * 45 / 100;
     if (hasFirstChunk) {
       fixture.partition.storeRecord(

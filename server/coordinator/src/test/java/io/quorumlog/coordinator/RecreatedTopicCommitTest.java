@@ -18,7 +18,6 @@ class RecreatedTopicCommitTest {
   private final GroupClient administrator = new GroupClient(fixture, "group");
 
   RecreatedTopicCommitTest() {
-    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST));
     administrator.maxVersion = 9;
   }
 

@@ -19,7 +19,6 @@ class SharedSubscriptionTest {
 
   @Test
   void storesAndChargesEachDistinctListOnce() {
-    setFeatureLevel(6);
     // The groups' pool has 1.2 MB, and a list per member would need 17 MB.
     fixture.machine.setMemoryBudget(new MemoryBudget(20_000_000, 20_000_000));
     assertThat(joinMembers(150, 2)).containsOnly(Errors.NONE);
@@ -44,21 +43,10 @@ class SharedSubscriptionTest {
 
   @Test
   void limitsDistinctListsAndReleasesUnusedOnes() {
-    setFeatureLevel(6);
     assertThat(joinMembers(103, 103).indexOf(Errors.GROUP_MAX_SIZE_REACHED)).isEqualTo(102);
 
     assertThat(new ConsumerClient(fixture, "0").leaveGroup()).isEqualTo(Errors.NONE);
     assertThat(joinMember(102, 102)).isEqualTo(Errors.NONE);
-  }
-
-  @Test
-  void countsEveryCopyAtLevel5() {
-    setFeatureLevel(5);
-    assertThat(joinMembers(103, 1).indexOf(Errors.GROUP_MAX_SIZE_REACHED)).isEqualTo(102);
-  }
-
-  private void setFeatureLevel(int level) {
-    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(level));
   }
 
   private List<Errors> joinMembers(int memberCount, int listCount) {

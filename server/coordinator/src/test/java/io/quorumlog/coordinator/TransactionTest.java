@@ -48,7 +48,6 @@ class TransactionTest {
 
   TransactionTest(boolean usesVersion2) {
     this.usesVersion2 = usesVersion2;
-    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.TRANSACTIONS));
     client = startInstance(fixture, "transfers", usesVersion2);
     reader.requiresStable = true;
   }
@@ -247,7 +246,7 @@ class TransactionTest {
         new TransactionRecord.SetTransaction(
             StoredTransaction.createEmpty(
                 "transfers", last, null, TIMEOUT_MILLIS, Integer.MAX_VALUE)),
-        FeatureLevels.TRANSACTIONS);
+        FeatureLevels.LATEST);
     fixture.runForMillis(100);
     client.producer = last;
     assertThat(client.sendOffset(5)).isEqualTo(Errors.NONE);

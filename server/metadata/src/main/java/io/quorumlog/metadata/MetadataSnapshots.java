@@ -183,7 +183,7 @@ public final class MetadataSnapshots {
   private static ClusterImage readImage(
       long endOffset, PayloadReader input, ClusterImage previous) {
     HeaderV5 header = (HeaderV5) input.readValue(HEADER_CODEC);
-    if (input.getLevel() > Math.max(header.features().level(), FeatureLevels.MIN_SUPPORTED)) {
+    if (input.getLevel() > Math.max(header.features().level(), StoredLevels.IMPLICIT_LEVEL)) {
       throw new MalformedMessageException(
           "a snapshot of feature level %d has the format of level %d"
               .formatted(header.features().level(), input.getLevel()));

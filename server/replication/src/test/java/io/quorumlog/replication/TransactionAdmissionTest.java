@@ -170,7 +170,6 @@ class TransactionAdmissionTest {
     assertThat(append.waitForResult()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
-  /** The follower's store is at feature level 5 until the snapshot arrives. */
   @Test
   void replicaThatMissesDeletedBatchesLearnsTheirTransactions() {
     cluster.crashAndFence(3);

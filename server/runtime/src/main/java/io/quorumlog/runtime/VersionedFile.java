@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> codec) {
   private static final int WRITE_CHUNK_BYTES = 256 << 10;
 
-  /** Replaces the file durably, in the format of the lowest supported level. Blocks. */
+  /** Replaces the file durably, in the format that states no level. Blocks. */
   public void write(Disk disk, T value) throws IOException {
-    write(disk, value, FeatureLevels.MIN_SUPPORTED);
+    write(disk, value, StoredLevels.IMPLICIT_LEVEL);
   }
 
   /** Replaces the file durably, in the format of a cluster at {@code clusterLevel}. Blocks. */
@@ -36,7 +36,7 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
    */
   public void writeEncodedValue(Disk disk, ByteBuf prefix, byte[] suffix) throws IOException {
     ByteBuf chunk =
-        Unpooled.buffer().writeInt(encodeHeader(FeatureLevels.MIN_SUPPORTED)).writeBytes(prefix);
+        Unpooled.buffer().writeInt(encodeHeader(StoredLevels.IMPLICIT_LEVEL)).writeBytes(prefix);
     CRC32C checksum = new CRC32C();
     checksum.update(chunk.nioBuffer());
     checksum.update(suffix);

@@ -94,7 +94,7 @@ public final class SimulatedProcess implements NodeRuntime {
 
   @Override
   public void setFeatureLevel(int clusterLevel) {
-    featureLevel = StoredLevels.getFormatLevel(clusterLevel);
+    featureLevel = Math.max(clusterLevel, FeatureLevels.MIN_SUPPORTED);
   }
 
   @Override

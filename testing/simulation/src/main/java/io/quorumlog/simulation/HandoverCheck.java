@@ -29,9 +29,6 @@ final class HandoverCheck {
 
   static Optional<String> findViolation(
       List<ClusterNode> brokers, ClusterImage previous, ClusterImage image) {
-    if (image.getFeatures().level() < FeatureLevels.RECORDS_HANDOVERS) {
-      return Optional.empty();
-    }
     var check = new HandoverCheck(brokers);
     for (TopicImage topic : image.getTopics()) {
       if (previous.getTopic(topic.getId()) == null

@@ -1,5 +1,8 @@
 package io.quorumlog.convert;
 
+import picocli.CommandLine.Option;
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.system.LockedDirectory;
@@ -16,13 +19,24 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "convert",
     description =
-        "Rewrites a stopped node's files of feature levels before 5, which the node no longer reads. It can be repeated. See CHANGELOG.md.")
+        "Prepares a stopped node of a cluster below feature level 6 for this release. It can be repeated. See docs/upgrades.md.")
 public final class ConvertCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DATA_DIR", arity = "1..*", description = "A node's log.dirs.")
   private List<Path> dataDirectories = List.of();
 
+  @Option(
+      names = "--confirm-stopped",
+      description =
+          "Required. States that every process of the cluster has ended, including those of unregistered and replaced brokers.")
+  private boolean isStopConfirmed;
+
   @Override
   public Integer call() throws IOException {
+    if (!isStopConfirmed) {
+      throw new StartupException(
+          "a broker that still runs below feature level %d can acknowledge writes that are then lost: check on their machines that all nodes have ended, including unregistered and replaced brokers, and pass --confirm-stopped"
+              .formatted(FeatureLevels.MIN_SUPPORTED));
+    }
     for (Path path : dataDirectories) {
       if (!Files.isDirectory(path) || NodeIdentity.readFrom(new ReadOnlyDisk(path)) == null) {
         throw new StartupException(
@@ -38,6 +52,8 @@ public final class ConvertCommand implements Callable<Integer> {
                 directory.disk().openDirectory(name), System.out::println);
           }
         }
+        directory.disk().openFile(StoredLevels.STOP_CONFIRMATION_FILE_NAME).close();
+        directory.disk().syncDirectory();
       }
       System.out.printf("%s is ready for this release%n", path);
     }

@@ -51,9 +51,7 @@ final class FeatureHandler {
                 .setName(FeatureLevels.FEATURE_NAME)
                 .setMinVersionLevel(level)
                 .setMaxVersionLevel(level));
-    // Java producers choose their protocol by this feature of Kafka's (KIP-890). It follows the
-    // level.
-    if (level >= FeatureLevels.TRANSACTIONS) {
+    // Java producers choose their protocol by this feature of Kafka's (KIP-890).
       response
           .supportedFeatures()
           .add(
@@ -68,7 +66,6 @@ final class FeatureHandler {
                   .setName(TRANSACTION_FEATURE_NAME)
                   .setMinVersionLevel(TRANSACTION_VERSION)
                   .setMaxVersionLevel(TRANSACTION_VERSION));
-    }
   }
 
   void handleUpdate(UpdateFeaturesRequestData request, RequestContext context) {

@@ -15,11 +15,20 @@ public final class StoredLevels {
   /** Ends the refusal of data from before {@link #IMPLICIT_LEVEL}. */
   public static final String CONVERSION_ADVICE = "run 'quorumlog convert' on the data directory";
 
+  /**
+   * An empty file in a data directory, by which {@code quorumlog convert} records the operator's statement that no
+   * process of a level below {@link FeatureLevels#MIN_SUPPORTED} runs.
+   */
+  public static final String STOP_CONFIRMATION_FILE_NAME = "level-5-stopped";
+
   private StoredLevels() {}
 
-  /** Returns the level of the formats that are written in a cluster at {@code clusterLevel}. */
+  /**
+   * Returns the level of the formats that hold data of {@code clusterLevel}. That can be a level at
+   * which this release does not run, such as that of a snapshot taken during a replay.
+   */
   public static int getFormatLevel(int clusterLevel) {
-    return Math.clamp(clusterLevel, FeatureLevels.MIN_SUPPORTED, FeatureLevels.LATEST);
+    return Math.clamp(clusterLevel, IMPLICIT_LEVEL, FeatureLevels.LATEST);
   }
 
   public static void writeLevel(ByteBuf output, int level) {

@@ -30,11 +30,6 @@ final class StopConfirmations {
   }
 
   static List<MetadataRecord> planConfirmation(ClusterImage image, BrokerConfiguration request) {
-    if (!HandoverRule.isEnabled(image)) {
-      throw Errors.INVALID_REQUEST.exception(
-          "%s needs feature level %d, and the cluster has level %d."
-              .formatted(KEY, FeatureLevels.RECORDS_HANDOVERS, image.getFeatures().level()));
-    }
     List<Integer> brokerIds = parseBrokerIds(request);
     brokerIds.forEach(brokerId -> checkBroker(image, brokerId));
     LOG.warn(

@@ -438,13 +438,7 @@ public final class TopicAdministration implements AdminOperations {
     }
     OffsetsTopic.checkUnprotected(topic, "it holds the committed offsets of all groups");
     placer.discountTopic(topic);
-    List<MetadataRecord> records = new ArrayList<>(List.of(new DeleteTopic(topic.getId())));
-    if (HandoverRule.isEnabled(image)) {
-      records.add(
-          new MetadataRecord.ReserveTopicName(
-              topic.getName(), HandoverRule.listConditions(image, topic)));
-    }
-    return new Decision<>(records, TopicResult.SUCCESS);
+    return new Decision<>(List.of(new DeleteTopic(topic.getId()), new MetadataRecord.ReserveTopicName(topic.getName(), HandoverRule.listConditions(image, topic))), TopicResult.SUCCESS);
   }
 
   private static TopicImage getTopic(ClusterImage image, UUID topicId) {

@@ -38,10 +38,6 @@ import java.util.stream.Stream;
 public final class HandoverRule {
   private HandoverRule() {}
 
-  public static boolean isEnabled(ClusterImage image) {
-    return image.getFeatures().level() >= FeatureLevels.RECORDS_HANDOVERS;
-  }
-
   /** Returns the conditions under which no leader of {@code topic} can commit. */
   public static List<Condition> listConditions(ClusterImage image, TopicImage topic) {
     return IntStream.range(0, topic.getPartitionCount())
@@ -85,9 +81,7 @@ public final class HandoverRule {
 
   /** Returns the brokers that prevent an unclean election in the leaderless partition. */
   public static SortedSet<Integer> findBlockingBrokers(ClusterImage image, PartitionState state) {
-    return isEnabled(image)
-        ? findBlockingBrokers(image, listConditions(image, state), Long.MAX_VALUE)
-        : new TreeSet<>();
+    return findBlockingBrokers(image, listConditions(image, state), Long.MAX_VALUE);
   }
 
   /**
@@ -95,9 +89,7 @@ public final class HandoverRule {
    * #findBlockingBrokers(ClusterImage, PartitionState)}, it trusts every presumed restart.
    */
   static SortedSet<Integer> findStaleMembers(ClusterImage image, PartitionState state) {
-    return isEnabled(image)
-        ? findStaleMembers(image, listConditions(image, state), Long.MAX_VALUE)
-        : new TreeSet<>();
+    return findStaleMembers(image, listConditions(image, state), Long.MAX_VALUE);
   }
 
   /**

@@ -27,7 +27,8 @@ final class ProcessSuccession {
   static List<MetadataRecord> planSuccession(
       ClusterImage image, Register request, DiskCheck diskCheck) {
     List<MetadataRecord> records = new ArrayList<>();
-    if (!HandoverRule.isEnabled(image)) {
+    BrokerRegistration previous = image.getBroker(request.brokerId());
+    if (previous != null && precedesConversion(image, previous)) {
       return records;
     }
     boolean isRestartPresumed = false;
@@ -41,7 +42,6 @@ final class ProcessSuccession {
       records.add(new MetadataRecord.EndDetachedProcess(request.brokerId()));
       isRestartPresumed = !hasEnded(request, detached.incarnationId(), false);
     }
-    BrokerRegistration previous = image.getBroker(request.brokerId());
     if (previous != null
         && !hasEnded(
             request,
@@ -57,6 +57,14 @@ final class ProcessSuccession {
       records.add(new MetadataRecord.PresumeRestart(request.brokerId()));
     }
     return records;
+  }
+
+  /**
+   * Only the first start after {@code quorumlog convert} raises the level above the range of a
+   * registered process, and the operator has then confirmed that it has ended.
+   */
+  private static boolean precedesConversion(ClusterImage image, BrokerRegistration broker) {
+    return image.getFeatures().getBrokerRange(broker.brokerId()).maxLevel() < FeatureLevels.MIN_SUPPORTED;
   }
 
   private static boolean hasEnded(

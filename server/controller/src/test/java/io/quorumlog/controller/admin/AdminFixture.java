@@ -2,6 +2,7 @@ package io.quorumlog.controller.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.Decision;
@@ -37,6 +38,7 @@ public final class AdminFixture {
   public AdminFixture(Map<String, String> settingValues) {
     settings = new Settings(settingValues);
     administration = new TopicAdministration(settings, random, heaps);
+    applyRecords(List.of(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST)));
   }
 
   /** Adds an active broker on its own host for each element, which is the broker's rack. */

@@ -112,6 +112,7 @@ final class PartitionModel {
     int replicaCount = random.nextInt(1, 6);
     this.minIsr = random.nextInt(1, replicaCount + 1);
     this.brokers = IntStream.range(0, replicaCount).mapToObj(Broker::new).toList();
+    applyRecords(List.of(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST)));
     brokers.forEach(this::activateBroker);
     applyRecords(
         List.of(

@@ -18,7 +18,6 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 /** Answers FindCoordinator from the metadata image, on any broker. */
 public final class FindCoordinatorApi {
   private static final int FIRST_BATCHED_VERSION = 4;
-  private static final int LAST_LIBRDKAFKA_VERSION = 2;
 
   private final MetadataView metadata;
   private final Replicas replicas;
@@ -60,19 +59,6 @@ public final class FindCoordinatorApi {
 
   private Coordinator locateCoordinator(byte keyType, String key, RequestContext context) {
     boolean isTransaction = keyType == CoordinatorType.TRANSACTION.id();
-    if (isTransaction && metadata.getImage().getFeatures().level() < FeatureLevels.TRANSACTIONS) {
-      // The Java client fails at once on any non-retriable error, but hides the message of an
-      // authorization error. librdkafka shows the message, but retries all other errors.
-      Errors error =
-          context.getApiVersion() > LAST_LIBRDKAFKA_VERSION
-              ? Errors.UNSUPPORTED_VERSION
-              : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
-      return createError(
-          key,
-          error,
-          "the cluster does not support transactions below %s=%d"
-              .formatted(FeatureLevels.FEATURE_NAME, FeatureLevels.TRANSACTIONS));
-    }
     if (!isTransaction && keyType != CoordinatorType.GROUP.id()) {
       return createError(key, Errors.INVALID_REQUEST, "unsupported coordinator keyType=" + keyType);
     }

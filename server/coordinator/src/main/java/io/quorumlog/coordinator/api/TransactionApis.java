@@ -67,10 +67,7 @@ public final class TransactionApis {
                         .setProducerId(result.producer().producerId())
                         .setProducerEpoch(result.producer().epoch())));
     var claimed = new ProducerIdentity(request.producerId(), request.producerEpoch());
-    if (metadata.getImage().getFeatures().level() < FeatureLevels.TRANSACTIONS) {
-      // FindCoordinator has the explanation. librdkafka retries most other errors.
-      responder.accept(Result.ofError(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
-    } else if ((claimed.producerId() < 0) != (claimed.epoch() < 0)) {
+    if ((claimed.producerId() < 0) != (claimed.epoch() < 0)) {
       responder.accept(Result.ofError(Errors.INVALID_REQUEST));
     } else if (request.transactionTimeoutMs() <= 0
         || request.transactionTimeoutMs() > maxTimeoutMillis) {

@@ -52,9 +52,6 @@ final class ConsumerRoster implements Roster {
   /** The encoded size of the members without their topic names. */
   private long metadataBytes;
 
-  /** The encoded size of the topic names if each member has its own copy. */
-  private long unsharedTopicBytes;
-
   private int subscriptionSize;
   private int regexSubscriberCount;
 
@@ -145,15 +142,10 @@ final class ConsumerRoster implements Roster {
    * position of {@code replaced}.
    */
   boolean hasCapacity(
-      Member candidate, @Nullable Member replaced, GroupLimits limits, int clusterLevel) {
+      Member candidate, @Nullable Member replaced, GroupLimits limits) {
     List<String> replacedNames = replaced == null ? List.of() : replaced.getTopicNames();
     long topicBytes =
-        clusterLevel >= FeatureLevels.SHARES_TOPIC_LISTS
-            ? topicLists.getSizeBytes()
-                + computeTopicListGrowth(candidate, replaced, ConsumerRoster::computeEncodedBytes)
-            : unsharedTopicBytes
-                + computeEncodedBytes(candidate.getTopicNames())
-                - computeEncodedBytes(replacedNames);
+        topicLists.getSizeBytes() + computeTopicListGrowth(candidate, replaced, ConsumerRoster::computeEncodedBytes);
     long sizeBytes =
         metadataBytes
             + topicBytes
@@ -251,7 +243,6 @@ final class ConsumerRoster implements Roster {
   private void countProfile(Member member, int increment) {
     var subscription = member.profile().subscription();
     metadataBytes += increment * computeSizeBytes(member);
-    unsharedTopicBytes += increment * computeEncodedBytes(subscription.topicNames());
     subscriptionSize += increment * (1 + subscription.topicNames().size());
     regexSubscriberCount += subscription.regexOwner() == null ? 0 : increment;
   }

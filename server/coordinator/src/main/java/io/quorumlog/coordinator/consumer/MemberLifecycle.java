@@ -350,7 +350,7 @@ final class MemberLifecycle {
    */
   private Errors admitProfile(Member candidate, @Nullable Member replaced) {
     if (!roster.hasCapacity(
-        candidate, replaced, host.getLimits(), host.getImage().getFeatures().level())) {
+        candidate, replaced, host.getLimits())) {
       return Errors.GROUP_MAX_SIZE_REACHED;
     }
     long growthBytes =

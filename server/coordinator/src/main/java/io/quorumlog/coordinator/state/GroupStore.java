@@ -64,7 +64,7 @@ public final class GroupStore {
   public Supplier<byte[]> captureCheckpoint(int clusterLevel) {
     var checkpoint =
         new Checkpoint.Version3(
-            groupsById.values().stream().map(group -> group.createSnapshot(clusterLevel)).toList(),
+            groupsById.values().stream().map(StoredGroup::createSnapshot).toList(),
             transactions.createSnapshot());
     return () -> CHECKPOINT_CODEC.encodeStored(checkpoint, clusterLevel);
   }

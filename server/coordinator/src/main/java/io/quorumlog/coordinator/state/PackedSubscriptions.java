@@ -20,16 +20,16 @@ import java.util.function.UnaryOperator;
 public final class PackedSubscriptions {
   private PackedSubscriptions() {}
 
-  public static OffsetsLogRecord packRecord(OffsetsLogRecord record, int clusterLevel) {
-    return mapRecord(record, members -> packMembers(members, clusterLevel));
+  public static OffsetsLogRecord packRecord(OffsetsLogRecord record) {
+    return mapRecord(record, PackedSubscriptions::packMembers);
   }
 
   public static OffsetsLogRecord unpackRecord(OffsetsLogRecord record) {
     return mapRecord(record, PackedSubscriptions::unpackMembers);
   }
 
-  static Membership packMembership(Membership membership, int clusterLevel) {
-    return mapMembership(membership, members -> packMembers(members, clusterLevel));
+  static Membership packMembership(Membership membership) {
+    return mapMembership(membership, PackedSubscriptions::packMembers);
   }
 
   static Membership unpackMembership(Membership membership) {
@@ -70,10 +70,7 @@ public final class PackedSubscriptions {
         change.removedMemberIds());
   }
 
-  private static List<Member> packMembers(List<Member> members, int clusterLevel) {
-    if (clusterLevel < FeatureLevels.SHARES_TOPIC_LISTS) {
-      return members;
-    }
+  private static List<Member> packMembers(List<Member> members) {
     Map<List<String>, Integer> references = new HashMap<>();
     List<Member> packed = new ArrayList<>();
     for (Member member : members) {

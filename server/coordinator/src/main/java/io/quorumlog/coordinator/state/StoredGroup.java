@@ -363,11 +363,11 @@ public final class StoredGroup {
     retentionsMillis.remove(topicId);
   }
 
-  SnapshotV3 createSnapshot(int clusterLevel) {
+  SnapshotV3 createSnapshot() {
     return new SnapshotV3(
         new SnapshotV2(
             groupId,
-            PackedSubscriptions.packMembership(getMembership(), clusterLevel),
+            PackedSubscriptions.packMembership(getMembership()),
             new TreeMap<>(silencesMillis),
             takeSnapshots(),
             new TreeMap<>(agesMillis)),

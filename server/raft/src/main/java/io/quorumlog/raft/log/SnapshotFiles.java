@@ -1,5 +1,6 @@
 package io.quorumlog.raft.log;
 
+import io.quorumlog.common.wire.StoredLevels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
@@ -25,7 +26,7 @@ record SnapshotFiles(Disk disk) {
     ByteBuf prefix = Unpooled.buffer();
     CODEC.encode(
         new Snapshot(snapshot.position(), snapshot.history(), snapshot.voters(), new byte[0]),
-        FeatureLevels.MIN_SUPPORTED,
+        StoredLevels.IMPLICIT_LEVEL,
         prefix);
     Varints.writeLong(prefix.writerIndex(prefix.writerIndex() - 1), snapshot.bytes().length);
     try {

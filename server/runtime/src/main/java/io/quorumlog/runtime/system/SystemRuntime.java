@@ -247,7 +247,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   @Override
   public void setFeatureLevel(int clusterLevel) {
-    featureLevel = StoredLevels.getFormatLevel(clusterLevel);
+    featureLevel = Math.max(clusterLevel, FeatureLevels.MIN_SUPPORTED);
   }
 
   @Override

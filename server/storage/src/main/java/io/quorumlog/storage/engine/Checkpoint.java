@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
@@ -66,7 +67,7 @@ record Checkpoint(
   static Checkpoint createEmpty(WalCursor walStart, boolean hasUnacknowledgedLoss) {
     return new Checkpoint(
         0,
-        StoredLevels.IMPLICIT_LEVEL,
+        FeatureLevels.MIN_SUPPORTED,
         0,
         walStart,
         hasUnacknowledgedLoss,

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
@@ -153,6 +154,9 @@ public final class WalLogStore implements LogStore {
     this.hasLostSyncedData =
         hasUnacknowledgedLoss
             || logs.values().stream().anyMatch(log -> log.getDamage() != PartitionLog.Damage.NONE);
+    if (featureLevel < FeatureLevels.MIN_SUPPORTED) {
+      loop.execute(() -> raiseFeatureLevel(FeatureLevels.MIN_SUPPORTED));
+    }
     if (wal.getDiskBytesSinceCheckpoint() > 0) {
       checkpointer.scheduleCheckpoint();
     }

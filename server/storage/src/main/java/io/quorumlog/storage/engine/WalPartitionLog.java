@@ -375,10 +375,6 @@ final class WalPartitionLog implements PartitionLog {
     for (int index = batches.readerIndex(); index < batches.writerIndex(); ) {
       int sizeBytes = BatchHeader.getBatchSizeBytes(batches, index);
       markStored();
-      if (BatchHeader.isTransactional(batches, index)) {
-        // The batch proves that level, which this broker's metadata may not have reached yet.
-        store.raiseFeatureLevel(FeatureLevels.STORES_STATE_SNAPSHOTS);
-      }
       long position = wal.appendBatch(partitionId, state.highWatermark, batches, index, sizeBytes);
       state.applyBatch(batches, index, position, store.getCoarseTimeMillis());
       store.getCheckpointer().countAppendedBatch(position);
@@ -410,7 +406,6 @@ final class WalPartitionLog implements PartitionLog {
     applyMutation(WalEntry.Type.RESET, startOffset);
     resetPosition = wal.getAppendedPosition();
     loggedHighWatermark = startOffset;
-    installer.handleReset();
     producers.handleRemoval();
     reader.handleReset();
   }
@@ -483,7 +478,6 @@ final class WalPartitionLog implements PartitionLog {
   @Override
   public OffsetRange getFirstUnreadableRange() {
     return state.unreadable.hasUnlocatedDamage()
-            || store.getFeatureLevel() < FeatureLevels.STORES_UNREADABLE_RANGES
         ? OffsetRange.ALL
         : state.unreadable.ranges().getFirst();
   }
@@ -684,13 +678,10 @@ final class WalPartitionLog implements PartitionLog {
     if (isLocated ? state.unreadable.addRange(range).equals(state.unreadable) : wasMarked) {
       return;
     }
-    if (isLocated && store.getFeatureLevel() >= FeatureLevels.STORES_UNREADABLE_RANGES) {
+    if (isLocated) {
       applyRangeMutation(WalEntry.Type.UNREADABLE_OFFSETS, range);
     } else {
-      if (!state.unreadable.hasUnlocatedDamage()) {
-        applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
-      }
-      state.unreadable = state.unreadable.addRange(range);
+      applyMutation(WalEntry.Type.UNREADABLE_RANGE, 0);
     }
     if (wasMarked) {
       wal.requestSync();

@@ -74,15 +74,6 @@ public final class ProducerTable {
         older == null ? part : ProducerHistory.joinParts(older, part), producers);
   }
 
-  /** Returns whether the header at {@code batchIndex} follows all known batches of its producer. */
-  public boolean isNewBatch(ByteBuf headers, int batchIndex) {
-    ProducerHistory history =
-        producers.findHistory(headers.getLong(batchIndex + BatchHeader.PRODUCER_ID));
-    return headers.getInt(batchIndex + BatchHeader.LAST_OFFSET_DELTA) >= 0
-        && headers.getLong(batchIndex + BatchHeader.BASE_OFFSET)
-            >= (history == null ? 0 : history.getLastEndOffset());
-  }
-
   public void addBatch(ByteBuf batches, int batchIndex, long highWatermark, long nowMillis) {
     long producerId = batches.getLong(batchIndex + BatchHeader.PRODUCER_ID);
     if (producerId < 0 || BatchHeader.isControl(batches, batchIndex)) {

@@ -44,15 +44,11 @@ class ProducerSpillTest {
 
   @BeforeEach
   void startStore() {
-    startStoreAtLevel(FeatureLevels.LATEST);
-  }
-
-  private void startStoreAtLevel(int featureLevel) {
     harness = new StoreHarness(1);
     harness.setValue(StorageSettings.CACHE_BYTES, CACHE_BYTES);
     harness.setValue(StorageSettings.CHECKPOINT_BYTES, 1 << 20);
     harness.startStore();
-    harness.store.raiseFeatureLevel(featureLevel);
+    harness.store.raiseFeatureLevel(FeatureLevels.LATEST);
     harness.syncStore();
   }
 
@@ -517,8 +513,7 @@ class ProducerSpillTest {
   }
 
   @Test
-  void storesProducersOfDeletedBatchesAtLevel5() {
-    startStoreAtLevel(5);
+  void storesProducersOfDeletedBatches() {
     appendSequences(2, 10);
     producerCount = 1;
     appendFirstBatches(6_000);
@@ -529,22 +524,6 @@ class ProducerSpillTest {
 
     assertFirstStoredSequence(2);
     assertCopyRecognizesRetries(1);
-  }
-
-  @Test
-  void rebuildWaitsForRestoreOfSkippedBatchAtLevel5() {
-    startStoreAtLevel(5);
-    TestBatch skippedBatch = skipBatchAndLoseProducerFiles();
-
-    harness.openLog(0).requestProducerRebuild(true);
-    harness.waitForCheckpoint();
-
-    assertThat(harness.checkSequence(harness.openLog(0), skippedBatch))
-        .isEqualTo(new SequenceCheck.NotInMemory());
-    restoreSkippedBatch();
-    rebuildProducers(true);
-    assertThat(harness.checkSequence(harness.openLog(0), skippedBatch))
-        .isInstanceOf(SequenceCheck.Duplicate.class);
   }
 
   @Test

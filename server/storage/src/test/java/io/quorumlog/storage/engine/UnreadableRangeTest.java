@@ -21,7 +21,7 @@ class UnreadableRangeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsEachRangeAcrossRestartUntilItIsUnmarked(boolean writesCheckpoints) {
-    List<String> paths = createLog(FeatureLevels.LATEST);
+    List<String> paths = createLog();
     harness.disk.flipBit(paths.get(1), 100);
     harness.disk.flipBit(paths.get(3), 100);
     harness.restartAfterPowerLoss();
@@ -40,26 +40,15 @@ class UnreadableRangeTest {
 
   @Test
   void marksOnlyTheExtentOfMissingSegment() {
-    harness.deleteFile(createLog(FeatureLevels.LATEST).get(2));
+    harness.deleteFile(createLog().get(2));
     harness.restartAfterPowerLoss();
 
     assertThat(harness.openLog(0).getFirstUnreadableRange()).isEqualTo(new OffsetRange(20, 30));
   }
 
   @Test
-  void marksWholeLogBelowLevelThatStoresRanges() {
-    harness.deleteFile(createLog(FeatureLevels.STORES_UNREADABLE_RANGES - 1).get(2));
-    harness.restartAfterPowerLoss();
-    assertThat(harness.openLog(0).getFirstUnreadableRange()).isEqualTo(OffsetRange.ALL);
-
-    harness.store.raiseFeatureLevel(FeatureLevels.LATEST);
-    restartStore(true);
-    assertThat(harness.openLog(0).getFirstUnreadableRange()).isEqualTo(OffsetRange.ALL);
-  }
-
-  @Test
   void scrubberFindsAllRangesInOnePass() {
-    List<String> paths = createLog(FeatureLevels.LATEST);
+    List<String> paths = createLog();
     harness.disk.flipBit(paths.get(1), 100);
     harness.disk.flipBit(paths.get(3), 100);
     harness.setValue(StorageSettings.SCRUB_INTERVAL, 600_000);
@@ -86,10 +75,9 @@ class UnreadableRangeTest {
   }
 
   /** Returns the paths of the segments. */
-  private List<String> createLog(int featureLevel) {
+  private List<String> createLog() {
     harness.setValue(StorageSettings.MAX_EXTENTS, 8);
     harness.startStore();
-    harness.store.raiseFeatureLevel(featureLevel);
     for (int index = 0; index < 5; index++) {
       harness.appendCheckpointed(0, 10, 100);
     }

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.check;
 
+import io.quorumlog.common.wire.StoredLevels;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.WireCodec;
@@ -50,7 +51,7 @@ public record DurableMetadataLog(
     Snapshot snapshot =
         SNAPSHOT_CODEC.decode(
             Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES),
-            FeatureLevels.MIN_SUPPORTED);
+            StoredLevels.IMPLICIT_LEVEL);
     VoterSet voters = Objects.requireNonNull(snapshot.voters());
     return new DurableMetadataLog(startOffset, epochs, voters.getIds(), voters.witnessIds());
   }

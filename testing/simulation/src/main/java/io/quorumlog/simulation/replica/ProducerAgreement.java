@@ -28,23 +28,11 @@ public final class ProducerAgreement {
   /** What every replica must know of one producer. Each may keep further batches. */
   private record Producer(int firstSequence, List<String> recentBatches) {}
 
-  /**
-   * @param hasGaps whether it may have derived its state from a compacted or trimmed log
-   */
-  private record ReplicaState(
-      int brokerId, long offset, boolean hasGaps, Map<Long, Producer> producersById) {}
+  private record ReplicaState(int brokerId, long offset, Map<Long, Producer> producersById) {}
 
   private final SimulatedCluster cluster;
 
-  private final boolean hasRunAtLevel5;
-
   public ProducerAgreement(SimulatedCluster cluster) {
-    this(cluster, false);
-  }
-
-  /** Level 5 cannot store the first sequences of a snapshot. */
-  public ProducerAgreement(SimulatedCluster cluster, boolean hasRunAtLevel5) {
-    this.hasRunAtLevel5 = hasRunAtLevel5;
     this.cluster = cluster;
   }
 
@@ -78,13 +66,7 @@ public final class ProducerAgreement {
     for (long producerId : producerIds) {
       Producer expected = first.producersById().get(producerId);
       Producer actual = second.producersById().get(producerId);
-      boolean isKnownDifference =
-          hasRunAtLevel5
-              && (first.hasGaps() || second.hasGaps())
-              && expected != null
-              && actual != null
-              && expected.recentBatches().equals(actual.recentBatches());
-      if (!Objects.equals(expected, actual) && !isKnownDifference) {
+      if (!Objects.equals(expected, actual)) {
         throw new AssertionError(
             "ProducerAgreement: producerId=%d of %s at offset=%d is %s on broker %d and %s on broker %d"
                 .formatted(
@@ -105,7 +87,6 @@ public final class ProducerAgreement {
       return null;
     }
     Map<Long, StoredProducer> historiesById = new TreeMap<>();
-    boolean hasGaps = log.getStartOffset() > 0;
     StateSnapshot snapshot = log.openSnapshot(0);
     try {
       while (snapshot.hasMoreChunks()) {
@@ -117,7 +98,6 @@ public final class ProducerAgreement {
           return null;
         }
         SnapshotChunk decoded = SnapshotChunk.CODEC.decodeFully(Unpooled.wrappedBuffer(chunk));
-        hasGaps |= decoded instanceof SnapshotChunk.End end && end.completeProducersOffset() > 0;
         if (decoded instanceof SnapshotChunk.Producers producers) {
           producers
               .decodeParts(0)
@@ -131,7 +111,7 @@ public final class ProducerAgreement {
     Map<Long, Producer> producersById = new TreeMap<>();
     historiesById.forEach(
         (producerId, history) -> producersById.put(producerId, summarizeHistory(history)));
-    return new ReplicaState(brokerId, snapshot.getOffset(), hasGaps, producersById);
+    return new ReplicaState(brokerId, snapshot.getOffset(), producersById);
   }
 
   private static Producer summarizeHistory(StoredProducer history) {

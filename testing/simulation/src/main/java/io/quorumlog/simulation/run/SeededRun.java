@@ -162,10 +162,10 @@ final class SeededRun {
     }
 
     if (cleanupTopic != null) {
-      cleanupTopic.checkReplicas(/* hasRunAtLevel5= */ upgrades);
+      cleanupTopic.checkReplicas();
     }
     partitions.forEach(
-        new ProducerAgreement(cluster, /* hasRunAtLevel5= */ upgrades)::checkPartition);
+        new ProducerAgreement(cluster)::checkPartition);
 
     if (transactionTopic != null) {
       transactionTopic.checkTransactions();

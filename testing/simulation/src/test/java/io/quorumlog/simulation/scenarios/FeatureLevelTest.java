@@ -48,7 +48,7 @@ class FeatureLevelTest {
         scenario.produceValues(values.getLast());
       }
     }
-    assertRefused(NEW_LEVEL, "1 of the nodes", lastNodeId + " supports 5 to 5");
+    assertRefused(NEW_LEVEL, "1 of the nodes", lastNodeId + " supports 6 to 6");
 
     restartNode(getNode(lastNodeId), NEW_LEVEL);
     assertThat(raiseLevel(true)).isEqualTo(Errors.NONE);
@@ -67,12 +67,11 @@ class FeatureLevelTest {
     getNode(103).getMachine().crash();
     scenario.runForMillis(1000);
 
-    assertRefused(NEW_LEVEL, "controller 103 is not connected", "broker 4 supports 5 to 5");
+    assertRefused(NEW_LEVEL, "controller 103 is not connected", "broker 4 supports 6 to 6");
   }
 
-  /** Level 5 reserves no name, so that broker could serve the deleted topic beside a new one. */
   @Test
-  void refusesUpgradeWhileBrokerMayServeDeletedTopic() {
+  void raisesLevelWhileDeletedNameIsReserved() {
     cluster.getNodes().forEach(node -> restartNode(node, NEW_LEVEL));
     cluster.createPartition("sole", List.of(1));
     cluster.isolateNode(getNode(1));
@@ -80,15 +79,9 @@ class FeatureLevelTest {
             scenario.<String>callClient(callback -> requests.deleteTopic("sole", callback)).error())
         .isEqualTo(Errors.NONE);
 
-    assertRefused(NEW_LEVEL, "a deleted topic");
-    cluster.waitUntil("broker 1 is fenced", () -> cluster.isFenced(1));
-    scenario.runForMillis(1000);
-    assertRefused(NEW_LEVEL, "broker 1 is fenced");
-
-    scenario.network.heal();
-    scenario.waitUntilConverged();
-    scenario.runForMillis(500);
     assertThat(raiseLevel(false)).isEqualTo(Errors.NONE);
+
+    assertThat(cluster.getImage().getHandovers().reservationsByName()).containsKey("sole");
   }
 
   @Test
@@ -115,14 +108,14 @@ class FeatureLevelTest {
                 .setPort(9093));
 
     assertThat(sendRequest(request, 0, AddRaftVoterResponseData.class).errorMessage())
-        .contains("Controller 106 supports the feature levels 5 to 5");
+        .contains("Controller 106 supports the feature levels 6 to 6");
   }
 
   @Test
   void refusesDowngradeAndUnknownLevel() {
     upgradeCluster();
 
-    assertRefused(OLD_LEVEL, "cannot be lowered from 6 to 5");
+    assertRefused(OLD_LEVEL, "cannot be lowered from 7 to 6");
     assertRefused(NEW_LEVEL + 1, "11 of the nodes");
     assertThat(raiseLevel(false)).as("a repeated request").isEqualTo(Errors.NONE);
   }
@@ -150,7 +143,7 @@ class FeatureLevelTest {
     assertThat(scenario.simulator.getHalts().getFirst().cause())
         .isInstanceOf(StartupException.class)
         .hasMessageContaining(
-            "the cluster is at quorumlog.version=6, but this node supports levels 5 to 5");
+            "the cluster is at quorumlog.version=7, but this node supports levels 6 to 6");
     restartNode(node, NEW_LEVEL);
     scenario.assertReplicasHold("kept");
   }

@@ -33,15 +33,30 @@ class ConvertCommandTest {
       Path firstDirectory = cluster.getDirectory().getDataDirectory(1);
       Path secondDirectory = cluster.getDirectory().getDataDirectory(2);
 
-      assertStartFails(cluster, 2, "checkpoint-a has format version 5");
+      assertStartFails(cluster, "broker", 2, "checkpoint-a has format version 5", ADVICE);
       assertThat(runConvert(secondDirectory)).contains("checkpoint-a", "checkpoint-b");
 
       Path snapshot = firstDirectory.resolve("metadata/snapshot-00000000000000000079");
       byte[] oldSnapshot = Files.readAllBytes(snapshot);
       assertThat(runConvert(firstDirectory)).contains(snapshot.toString());
       Files.write(snapshot, oldSnapshot);
-      assertStartFails(cluster, 1, "snapshot at endOffset=79");
+      assertStartFails(cluster, "broker", 1, "snapshot at endOffset=79", ADVICE);
       assertThat(snapshot).hasBinaryContent(oldSnapshot);
+    }
+  }
+
+  @Test
+  void controllerRunsLevel5DataOnlyAfterStopIsConfirmed() throws Exception {
+    try (var cluster =
+        TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
+      cluster.getProcesses().killNodes(cluster.getDirectory().readManifest().nodes());
+      DataArchives.restoreArchive(
+          cluster.getDirectory(), FormatSample.ARCHIVE_DIRECTORY.resolve("format-0.5.zip"));
+
+      Commands.runQuorumlog("convert", cluster.getDirectory().getDataDirectory(9001))
+          .assertFailsWith("unregistered and replaced brokers", "--confirm-stopped");
+
+      assertStartFails(cluster, "controller", 9001, "quorumlog.version=5", "supports levels 6 to 7");
     }
   }
 
@@ -87,10 +102,10 @@ class ConvertCommandTest {
   void refusesLockedOrForeignDirectory() throws Exception {
     Path dataDirectory = extractNode("format-0.1.zip", 1);
 
-    Commands.runQuorumlog("convert", dataDirectory, directory)
+    Commands.runQuorumlog("convert", "--confirm-stopped", dataDirectory, directory)
         .assertFailsWith("DATA_DIR=" + directory + " is not a node's data directory");
     try (var _ = LockedDirectory.lockDirectory(dataDirectory)) {
-      Commands.runQuorumlog("convert", dataDirectory).assertFailsWith(dataDirectory.toString());
+      Commands.runQuorumlog("convert", "--confirm-stopped", dataDirectory).assertFailsWith(dataDirectory.toString());
     }
     assertThatThrownBy(() -> findLogDamage(dataDirectory)).hasMessageContaining(ADVICE);
   }
@@ -103,10 +118,10 @@ class ConvertCommandTest {
   }
 
   private static String runConvert(Path dataDirectory) throws Exception {
-    return Commands.runQuorumlog("convert", dataDirectory).getSuccessfulOutput();
+    return Commands.runQuorumlog("convert", "--confirm-stopped", dataDirectory).getSuccessfulOutput();
   }
 
-  private static void assertStartFails(TemporaryCluster cluster, int nodeId, String cause)
+  private static void assertStartFails(TemporaryCluster cluster, String role, int nodeId, String... fragments)
       throws Exception {
     Path configFile = cluster.getDirectory().getConfigFile(nodeId);
     Commands.runProgram(
@@ -114,10 +129,10 @@ class ConvertCommandTest {
             List.of("env", "-C"),
             configFile.getParent(),
             ClusterProcesses.getLauncherPath(),
-            "broker",
+            role,
             "--config",
             configFile)
-        .assertFailsWith(cause, ADVICE);
+        .assertFailsWith(fragments);
   }
 
   private static @Nullable String findLogDamage(Path dataDirectory) throws Exception {

@@ -59,7 +59,7 @@ class StoredFormatTest {
             number ->
                 Arguments.of(
                     "format-0.%d.zip".formatted(number),
-                    Math.max(number, FeatureLevels.MIN_SUPPORTED)))
+                    number))
         .toList();
   }
 
@@ -86,15 +86,14 @@ class StoredFormatTest {
       checkSample(
           cluster,
           List.of("orders", "prices", "moving", "pending"),
-          FeatureLevels.MIN_SUPPORTED,
-          /* raisesLevel= */ true);
+          FeatureLevels.INITIAL);
       checkLogin(cluster);
     }
   }
 
   @ParameterizedTest
   @MethodSource("listSamples")
-  void readsDataOfLaterRelease(String archiveName, int expectedLevel) throws Exception {
+  void readsDataOfLaterRelease(String archiveName, int sampleLevel) throws Exception {
     try (var cluster =
         TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
       restoreData(cluster, archiveName);
@@ -103,7 +102,7 @@ class StoredFormatTest {
       assertThat(runDump(cluster, 9001, "metadata-log"))
           .contains("SetRecoveryStates", "SetWalPositions", "PinTopic");
 
-      boolean hasTransactions = expectedLevel >= 6;
+      boolean hasTransactions = sampleLevel >= 6;
       var topicNames =
           new ArrayList<>(List.of("orders", "prices", "moving", "pending", "recovered"));
       if (hasTransactions) {
@@ -112,9 +111,7 @@ class StoredFormatTest {
       checkSample(
           cluster,
           topicNames,
-          expectedLevel,
-          /* raisesLevel= */ archiveName.equals(
-              "format-0.%d.zip".formatted(FeatureLevels.LATEST - 1)));
+          sampleLevel);
       assertThat(readValues(cluster, FormatSample.RECOVERED.topic()))
           .containsExactly("shared", "elected");
       if (hasTransactions) {
@@ -158,13 +155,13 @@ class StoredFormatTest {
 
   /** Starts the stopped {@code cluster}, and checks what the samples of all releases hold. */
   private static void checkSample(
-      TemporaryCluster cluster, List<String> topicNames, int expectedLevel, boolean raisesLevel)
+      TemporaryCluster cluster, List<String> topicNames, int sampleLevel)
       throws Exception {
     // Before the start, because a node would repair what it cannot read from the others.
     checkFiles(cluster);
     long producerId = readProducerId(cluster);
     cluster.startStoppedNodes();
-    if (expectedLevel >= FeatureLevels.RECORDS_HANDOVERS) {
+    if (sampleLevel >= FeatureLevels.RECORDS_HANDOVERS) {
       // The sample's brokers were killed, and now start at other addresses.
       Commands.runQuorumlog(
               "confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 1, 2)
@@ -173,9 +170,9 @@ class StoredFormatTest {
 
     try (Admin admin = Clients.createAdmin(cluster)) {
       checkRecords(cluster, admin, producerId);
-      checkMetadata(admin, topicNames, expectedLevel);
+      checkMetadata(admin, topicNames, Math.max(sampleLevel, FeatureLevels.MIN_SUPPORTED));
       checkGroups(admin);
-      if (raisesLevel) {
+      if (sampleLevel < FeatureLevels.LATEST) {
         raiseLevelAndRestart(cluster, admin);
         checkRecords(cluster, admin, producerId);
         checkMetadata(admin, topicNames, FeatureLevels.LATEST);
@@ -297,7 +294,7 @@ class StoredFormatTest {
     DataArchives.restoreArchive(
         cluster.getDirectory(), FormatSample.ARCHIVE_DIRECTORY.resolve(archiveName));
     Commands.runQuorumlog(
-            Stream.concat(Stream.of("convert"), nodes.stream().map(NodeEntry::dataDir)).toArray())
+            Stream.concat(Stream.of("convert", "--confirm-stopped"), nodes.stream().map(NodeEntry::dataDir)).toArray())
         .getSuccessfulOutput();
   }
 

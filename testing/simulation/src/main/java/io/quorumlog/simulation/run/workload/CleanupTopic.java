@@ -187,9 +187,9 @@ public final class CleanupTopic {
   }
 
   /** Checks every replica's records, and all earlier reads. The workloads must have stopped. */
-  public void checkReplicas(boolean hasRunAtLevel5) {
+  public void checkReplicas() {
     partitions.forEach(new ReplicaReader(cluster)::recordReplicas);
-    partitions.forEach(new ProducerAgreement(cluster, hasRunAtLevel5)::checkPartition);
+    partitions.forEach(new ProducerAgreement(cluster)::checkPartition);
     if (recreator != null) {
       recreator.checkReplicas();
     }
