@@ -12,7 +12,8 @@ import io.quorumlog.runtime.NodeRuntime;
 /**
  * The parts of a controller that persist across its leader epochs.
  *
- * @param isStopConfirmed whether its data directory has the {@link StoredLevels#STOP_CONFIRMATION_FILE_NAME}
+ * @param isStopConfirmed whether its data directory has the {@link
+ *     StoredLevels#STOP_CONFIRMATION_FILE_NAME}
  */
 record ControllerContext(
     NodeRuntime runtime,
@@ -24,4 +25,5 @@ record ControllerContext(
     LivenessMonitor liveness,
     DeletedTopicNames deletedNames,
     LoadReports loadReports,
-    AdminOperations adminOperations, boolean isStopConfirmed) {}
+    AdminOperations adminOperations,
+    boolean isStopConfirmed) {}

@@ -1,15 +1,13 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.common.StartupException;
-import io.quorumlog.runtime.Disk;
-import java.io.IOException;
-import io.quorumlog.common.wire.StoredLevels;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.ProcessDescription;
+import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.controller.admin.SecurityAdministration;
 import io.quorumlog.controller.admin.TopicAdministration;
 import io.quorumlog.controller.admin.TopicSettings;
@@ -33,11 +31,13 @@ import io.quorumlog.raft.RaftVoter;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +132,8 @@ public final class ControllerNode implements Node {
             liveness,
             new DeletedTopicNames(loop, loader, liveness),
             loadReports,
-            adminOperations, isStopConfirmed(runtime.getDisk()));
+            adminOperations,
+            isStopConfirmed(runtime.getDisk()));
 
     loop.getNetwork().serve(Service.CONTROLLER, RequestHandler::new);
     loop.getNetwork()

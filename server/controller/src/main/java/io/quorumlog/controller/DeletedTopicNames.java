@@ -11,15 +11,11 @@ import io.quorumlog.metadata.Handovers.Reservation;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataView;
-import io.quorumlog.metadata.TopicDeletions;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.runtime.EventLoop;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -148,7 +144,8 @@ final class DeletedTopicNames {
     releasableReservations =
         HandoverRule.findReleasableNames(committed.getImage(), releasedEndOffset);
     checksWithoutReleaseCount =
-        !releasableReservations.isEmpty() || releasedEndOffset >= committed.getImage().getEndOffset()
+        !releasableReservations.isEmpty()
+                || releasedEndOffset >= committed.getImage().getEndOffset()
             ? 0
             : checksWithoutReleaseCount + 1;
     checkScheduled = false;

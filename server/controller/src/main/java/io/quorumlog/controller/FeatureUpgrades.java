@@ -1,9 +1,8 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.common.StartupException;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
-import io.quorumlog.controller.leadership.HandoverRule;
+import io.quorumlog.common.StartupException;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -54,14 +53,10 @@ final class FeatureUpgrades {
   }
 
   static Decision<ControllerResponse> decideUpgrade(
-      ClusterImage image,
-      QuorumDescription quorum,
-      ControllerRequest.RaiseFeatureLevel request) {
+      ClusterImage image, QuorumDescription quorum, ControllerRequest.RaiseFeatureLevel request) {
     int currentLevel = image.getFeatures().level();
     String refusal =
-        request.level() == currentLevel
-            ? null
-            : findRefusal(image, quorum, request.level());
+        request.level() == currentLevel ? null : findRefusal(image, quorum, request.level());
     if (refusal != null) {
       return new Decision<>(List.of(), new ControllerResponse.Rejected(refusal));
     }

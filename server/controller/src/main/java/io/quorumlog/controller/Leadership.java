@@ -70,7 +70,8 @@ final class Leadership {
             context.config().adminQueueSize(),
             context.runtime().getMemoryBudget());
     pipeline.appendRecords(
-        FeatureUpgrades.planInitialLevel(pipeline.getImage(), context.config().supportedLevels(), context.isStopConfirmed()));
+        FeatureUpgrades.planInitialLevel(
+            pipeline.getImage(), context.config().supportedLevels(), context.isStopConfirmed()));
     // No broker may become active, and refuse that user, before it exists.
     pipeline.appendRecords(context.adminOperations().planInitialUser(pipeline.getImage()));
     pipeline.appendRecords(
@@ -163,10 +164,7 @@ final class Leadership {
           queries.describeQuorum(
               quorum ->
                   pipeline.submitDecision(
-                      FeatureUpgrades.decideUpgrade(
-                          pipeline.getImage(),
-                          quorum,
-                          upgrade),
+                      FeatureUpgrades.decideUpgrade(pipeline.getImage(), quorum, upgrade),
                       responder));
       case ControllerRequest.Administer administer -> {
         if (!adminQueue.offerRequest(administer, responder)) {

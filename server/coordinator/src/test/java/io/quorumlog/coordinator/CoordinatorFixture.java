@@ -2,8 +2,8 @@ package io.quorumlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;

@@ -3,7 +3,6 @@ package io.quorumlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.wire.StoredLevels;
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.OffsetsLogRecord.CheckpointChunk;

@@ -2,7 +2,6 @@ package io.quorumlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.metadata.MetadataRecord;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;

@@ -2,7 +2,6 @@ package io.quorumlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.runtime.MemoryBudget;
 import java.util.List;
 import java.util.Map;

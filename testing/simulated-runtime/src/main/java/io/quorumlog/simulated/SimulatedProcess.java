@@ -1,7 +1,6 @@
 package io.quorumlog.simulated;
 
 import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Disk;

@@ -1,9 +1,8 @@
 package io.quorumlog.convert;
 
-import picocli.CommandLine.Option;
 import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.system.LockedDirectory;
 import io.quorumlog.runtime.system.ReadOnlyDisk;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Converts the data directories of stopped nodes. */

@@ -52,20 +52,20 @@ final class FeatureHandler {
                 .setMinVersionLevel(level)
                 .setMaxVersionLevel(level));
     // Java producers choose their protocol by this feature of Kafka's (KIP-890).
-      response
-          .supportedFeatures()
-          .add(
-              new ApiVersionsResponseData.SupportedFeatureKey()
-                  .setName(TRANSACTION_FEATURE_NAME)
-                  .setMinVersion(TRANSACTION_VERSION)
-                  .setMaxVersion(TRANSACTION_VERSION));
-      response
-          .finalizedFeatures()
-          .add(
-              new ApiVersionsResponseData.FinalizedFeatureKey()
-                  .setName(TRANSACTION_FEATURE_NAME)
-                  .setMinVersionLevel(TRANSACTION_VERSION)
-                  .setMaxVersionLevel(TRANSACTION_VERSION));
+    response
+        .supportedFeatures()
+        .add(
+            new ApiVersionsResponseData.SupportedFeatureKey()
+                .setName(TRANSACTION_FEATURE_NAME)
+                .setMinVersion(TRANSACTION_VERSION)
+                .setMaxVersion(TRANSACTION_VERSION));
+    response
+        .finalizedFeatures()
+        .add(
+            new ApiVersionsResponseData.FinalizedFeatureKey()
+                .setName(TRANSACTION_FEATURE_NAME)
+                .setMinVersionLevel(TRANSACTION_VERSION)
+                .setMaxVersionLevel(TRANSACTION_VERSION));
   }
 
   void handleUpdate(UpdateFeaturesRequestData request, RequestContext context) {

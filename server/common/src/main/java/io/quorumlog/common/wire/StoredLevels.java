@@ -16,8 +16,8 @@ public final class StoredLevels {
   public static final String CONVERSION_ADVICE = "run 'quorumlog convert' on the data directory";
 
   /**
-   * An empty file in a data directory, by which {@code quorumlog convert} records the operator's statement that no
-   * process of a level below {@link FeatureLevels#MIN_SUPPORTED} runs.
+   * An empty file in a data directory, by which {@code quorumlog convert} records the operator's
+   * statement that no process of a level below {@link FeatureLevels#MIN_SUPPORTED} runs.
    */
   public static final String STOP_CONFIRMATION_FILE_NAME = "level-5-stopped";
 

@@ -1,6 +1,5 @@
 package io.quorumlog.controller.admin;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.metadata.BrokerConfigs;

@@ -438,7 +438,12 @@ public final class TopicAdministration implements AdminOperations {
     }
     OffsetsTopic.checkUnprotected(topic, "it holds the committed offsets of all groups");
     placer.discountTopic(topic);
-    return new Decision<>(List.of(new DeleteTopic(topic.getId()), new MetadataRecord.ReserveTopicName(topic.getName(), HandoverRule.listConditions(image, topic))), TopicResult.SUCCESS);
+    return new Decision<>(
+        List.of(
+            new DeleteTopic(topic.getId()),
+            new MetadataRecord.ReserveTopicName(
+                topic.getName(), HandoverRule.listConditions(image, topic))),
+        TopicResult.SUCCESS);
   }
 
   private static TopicImage getTopic(ClusterImage image, UUID topicId) {

@@ -64,7 +64,8 @@ final class ProcessSuccession {
    * registered process, and the operator has then confirmed that it has ended.
    */
   private static boolean precedesConversion(ClusterImage image, BrokerRegistration broker) {
-    return image.getFeatures().getBrokerRange(broker.brokerId()).maxLevel() < FeatureLevels.MIN_SUPPORTED;
+    return image.getFeatures().getBrokerRange(broker.brokerId()).maxLevel()
+        < FeatureLevels.MIN_SUPPORTED;
   }
 
   private static boolean hasEnded(

@@ -2,8 +2,8 @@ package io.quorumlog.controller.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.balancer.QueuedMove;

@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator.api;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;

@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator.api;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.Participants;

@@ -1,7 +1,6 @@
 package io.quorumlog.coordinator.consumer;
 
 import io.netty.buffer.ByteBufUtil;
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.coordinator.group.GroupLimits;
 import io.quorumlog.coordinator.group.Roster;
@@ -141,11 +140,11 @@ final class ConsumerRoster implements Roster {
    * Returns whether the group stays within its limits if {@code candidate} is added, or takes the
    * position of {@code replaced}.
    */
-  boolean hasCapacity(
-      Member candidate, @Nullable Member replaced, GroupLimits limits) {
+  boolean hasCapacity(Member candidate, @Nullable Member replaced, GroupLimits limits) {
     List<String> replacedNames = replaced == null ? List.of() : replaced.getTopicNames();
     long topicBytes =
-        topicLists.getSizeBytes() + computeTopicListGrowth(candidate, replaced, ConsumerRoster::computeEncodedBytes);
+        topicLists.getSizeBytes()
+            + computeTopicListGrowth(candidate, replaced, ConsumerRoster::computeEncodedBytes);
     long sizeBytes =
         metadataBytes
             + topicBytes

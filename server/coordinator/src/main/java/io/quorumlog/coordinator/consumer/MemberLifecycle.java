@@ -349,8 +349,7 @@ final class MemberLifecycle {
    * beyond the broker's.
    */
   private Errors admitProfile(Member candidate, @Nullable Member replaced) {
-    if (!roster.hasCapacity(
-        candidate, replaced, host.getLimits())) {
+    if (!roster.hasCapacity(candidate, replaced, host.getLimits())) {
       return Errors.GROUP_MAX_SIZE_REACHED;
     }
     long growthBytes =

@@ -23,8 +23,7 @@ record LogEntry(long offset, int sizeBytes, OffsetsLogRecord record) {
       WireCodec.forType(OffsetsLogRecord.class);
 
   static ByteBuf encodeBatch(OffsetsLogRecord record, int clusterLevel, long timestampMillis) {
-    byte[] value =
-        CODEC.encodeStored(PackedSubscriptions.packRecord(record), clusterLevel);
+    byte[] value = CODEC.encodeStored(PackedSubscriptions.packRecord(record), clusterLevel);
     return Unpooled.wrappedBuffer(
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestampMillis, null, value))
             .buffer());

@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator.state;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.GroupRecord.ChangeConsumerMembers;

@@ -1,10 +1,9 @@
 package io.quorumlog.raft.log;
 
-import io.quorumlog.common.wire.StoredLevels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.runtime.Disk;

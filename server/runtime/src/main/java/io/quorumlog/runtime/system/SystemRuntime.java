@@ -7,7 +7,6 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.Timing;
-import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.LogLevels;

@@ -1,8 +1,8 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.Since;

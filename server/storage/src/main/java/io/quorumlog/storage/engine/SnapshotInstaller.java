@@ -2,10 +2,8 @@ package io.quorumlog.storage.engine;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.storage.BatchHeader;
-import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.SnapshotChunk;
 import io.quorumlog.storage.state.StoredProducer;

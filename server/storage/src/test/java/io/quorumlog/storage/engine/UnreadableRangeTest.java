@@ -2,7 +2,6 @@ package io.quorumlog.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.FileNames;

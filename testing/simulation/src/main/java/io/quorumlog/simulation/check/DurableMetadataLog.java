@@ -1,8 +1,7 @@
 package io.quorumlog.simulation.check;
 
-import io.quorumlog.common.wire.StoredLevels;
 import io.netty.buffer.Unpooled;
-import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.raft.log.Snapshot;

@@ -164,8 +164,7 @@ final class SeededRun {
     if (cleanupTopic != null) {
       cleanupTopic.checkReplicas();
     }
-    partitions.forEach(
-        new ProducerAgreement(cluster)::checkPartition);
+    partitions.forEach(new ProducerAgreement(cluster)::checkPartition);
 
     if (transactionTopic != null) {
       transactionTopic.checkTransactions();

@@ -56,7 +56,8 @@ class ConvertCommandTest {
       Commands.runQuorumlog("convert", cluster.getDirectory().getDataDirectory(9001))
           .assertFailsWith("unregistered and replaced brokers", "--confirm-stopped");
 
-      assertStartFails(cluster, "controller", 9001, "quorumlog.version=5", "supports levels 6 to 7");
+      assertStartFails(
+          cluster, "controller", 9001, "quorumlog.version=5", "supports levels 6 to 7");
     }
   }
 
@@ -105,7 +106,8 @@ class ConvertCommandTest {
     Commands.runQuorumlog("convert", "--confirm-stopped", dataDirectory, directory)
         .assertFailsWith("DATA_DIR=" + directory + " is not a node's data directory");
     try (var _ = LockedDirectory.lockDirectory(dataDirectory)) {
-      Commands.runQuorumlog("convert", "--confirm-stopped", dataDirectory).assertFailsWith(dataDirectory.toString());
+      Commands.runQuorumlog("convert", "--confirm-stopped", dataDirectory)
+          .assertFailsWith(dataDirectory.toString());
     }
     assertThatThrownBy(() -> findLogDamage(dataDirectory)).hasMessageContaining(ADVICE);
   }
@@ -118,11 +120,12 @@ class ConvertCommandTest {
   }
 
   private static String runConvert(Path dataDirectory) throws Exception {
-    return Commands.runQuorumlog("convert", "--confirm-stopped", dataDirectory).getSuccessfulOutput();
+    return Commands.runQuorumlog("convert", "--confirm-stopped", dataDirectory)
+        .getSuccessfulOutput();
   }
 
-  private static void assertStartFails(TemporaryCluster cluster, String role, int nodeId, String... fragments)
-      throws Exception {
+  private static void assertStartFails(
+      TemporaryCluster cluster, String role, int nodeId, String... fragments) throws Exception {
     Path configFile = cluster.getDirectory().getConfigFile(nodeId);
     Commands.runProgram(
             "",

@@ -55,11 +55,7 @@ class StoredFormatTest {
   /** Up to 0.4, the names count samples. From 0.5 on, they state the feature level. */
   static List<Arguments> listSamples() {
     return IntStream.rangeClosed(2, FeatureLevels.LATEST)
-        .mapToObj(
-            number ->
-                Arguments.of(
-                    "format-0.%d.zip".formatted(number),
-                    number))
+        .mapToObj(number -> Arguments.of("format-0.%d.zip".formatted(number), number))
         .toList();
   }
 
@@ -83,10 +79,7 @@ class StoredFormatTest {
         TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS)) {
       restoreData(cluster, "format-0.1.zip");
 
-      checkSample(
-          cluster,
-          List.of("orders", "prices", "moving", "pending"),
-          FeatureLevels.INITIAL);
+      checkSample(cluster, List.of("orders", "prices", "moving", "pending"), FeatureLevels.INITIAL);
       checkLogin(cluster);
     }
   }
@@ -108,10 +101,7 @@ class StoredFormatTest {
       if (hasTransactions) {
         topicNames.add(TRANSFERS.topic());
       }
-      checkSample(
-          cluster,
-          topicNames,
-          sampleLevel);
+      checkSample(cluster, topicNames, sampleLevel);
       assertThat(readValues(cluster, FormatSample.RECOVERED.topic()))
           .containsExactly("shared", "elected");
       if (hasTransactions) {
@@ -155,8 +145,7 @@ class StoredFormatTest {
 
   /** Starts the stopped {@code cluster}, and checks what the samples of all releases hold. */
   private static void checkSample(
-      TemporaryCluster cluster, List<String> topicNames, int sampleLevel)
-      throws Exception {
+      TemporaryCluster cluster, List<String> topicNames, int sampleLevel) throws Exception {
     // Before the start, because a node would repair what it cannot read from the others.
     checkFiles(cluster);
     long producerId = readProducerId(cluster);
@@ -294,7 +283,10 @@ class StoredFormatTest {
     DataArchives.restoreArchive(
         cluster.getDirectory(), FormatSample.ARCHIVE_DIRECTORY.resolve(archiveName));
     Commands.runQuorumlog(
-            Stream.concat(Stream.of("convert", "--confirm-stopped"), nodes.stream().map(NodeEntry::dataDir)).toArray())
+            Stream.concat(
+                    Stream.of("convert", "--confirm-stopped"),
+                    nodes.stream().map(NodeEntry::dataDir))
+                .toArray())
         .getSuccessfulOutput();
   }
 
