@@ -164,7 +164,7 @@ All are fixed unless the last section lists them.
 
 ## Still open
 
-The [known issues](../README.md#known-issues) list every open defect, and [bugs/](bugs) has one file for each that was fixed in whole or in part. This table has the
+The [known issues](../docs/known-issues.md) list every open defect, and [bugs/](bugs) has one file for each that was fixed in whole or in part. This table has the
 observations from before feature level 4.
 
 | Defect | State |

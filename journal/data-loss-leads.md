@@ -23,7 +23,7 @@ A link leads to the bug and its test. "By reading" means that a model read the c
 | The clock of a stopped peer counts for ever | [Fixed](bugs/stopped-peer-confirmed-wrong-clock.md) |
 | `recover` elects an offsets log that has the start offset and not its checkpoint | Possible, by reading. Its groups wait instead of getting wrong offsets, and there is now [a procedure](bugs/mixed-offsets-checkpoint.md) |
 | With a min ISR of 1, a leader's removal proposal commits an unreadable record | [Fixed](bugs/undetected-tail-damage-committed-alone.md) |
-| A pause of all brokers counts toward `producer.id.expiration.ms` | True by reading, and open. After a pause of a whole day a retry could be stored twice. No record is lost |
+| A pause of all brokers counts toward `producer.id.expiration.ms` | [Fixed](bugs/producer-expired-during-pause.md) |
 
 These concern only the time until a partition has a leader:
 

@@ -22,6 +22,6 @@ were deleted, one with a lost record. A broker that loses only its own `metadata
 
 **What stays.** `EpochSkips` keeps the epochs of restored controllers apart from the lost ones until the loss is noticed. The comparison of logs relies on that.
 
-**Open.** Nodes compare metadata logs by epoch and offset. By reading, restored controllers can repeat a Raft epoch, and a broker then misses the divergence once their log is longer than its own.
+**Repeated epochs.** Restored controllers can win a Raft epoch again, so [each epoch has a random id](bugs/raft-epoch-won-twice.md).
 
 **Tests.** `LostMetadataTest` runs each case with and without the brokers' metadata logs.

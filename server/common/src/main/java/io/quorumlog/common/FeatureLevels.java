@@ -48,6 +48,9 @@ public final class FeatureLevels {
   /** The lowest level whose metadata records a restart for which there is no proof. */
   public static final int RECORDS_PRESUMED_RESTARTS = 7;
 
+  /** The lowest level at which the first metadata entry of an epoch has a random id. */
+  public static final int RAFT_EPOCH_IDS = 7;
+
   /**
    * The lowest level at which this release runs. It reads the data of the lower levels, and its
    * first active controller raises such a cluster to this level after {@code quorumlog convert}.

@@ -1,6 +1,7 @@
 package io.quorumlog.raft;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.StoredLevels;
@@ -197,6 +198,11 @@ final class SimulatedNode {
     @Override
     public EventLoop createEventLoop(String name) {
       return process.createEventLoop(name);
+    }
+
+    @Override
+    public int getFeatureLevel() {
+      return FeatureLevels.LATEST;
     }
 
     @Override

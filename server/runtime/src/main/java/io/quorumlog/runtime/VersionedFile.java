@@ -31,12 +31,12 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
   }
 
   /**
-   * Like {@link #write}, for the value whose encoding is {@code prefix} and then {@code suffix},
-   * which is copied in chunks.
+   * Like {@link #write}, for the value whose encoding at {@code level} is {@code prefix} and then
+   * {@code suffix}, which is copied in chunks.
    */
-  public void writeEncodedValue(Disk disk, ByteBuf prefix, byte[] suffix) throws IOException {
-    ByteBuf chunk =
-        Unpooled.buffer().writeInt(encodeHeader(StoredLevels.IMPLICIT_LEVEL)).writeBytes(prefix);
+  public void writeEncodedValue(Disk disk, int level, ByteBuf prefix, byte[] suffix)
+      throws IOException {
+    ByteBuf chunk = Unpooled.buffer().writeInt(encodeHeader(level)).writeBytes(prefix);
     CRC32C checksum = new CRC32C();
     checksum.update(chunk.nioBuffer());
     checksum.update(suffix);

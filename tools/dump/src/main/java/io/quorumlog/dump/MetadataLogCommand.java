@@ -42,7 +42,11 @@ final class MetadataLogCommand extends DirectoryCommand {
     Function<String, Row> rowFactory =
         type -> Row.ofType(type).addField("offset", offset).addField("epoch", entry.epoch());
     if (entry.payload().length == 0) {
-      printer.printRow(rowFactory.apply("QuorumEntry").addField("voterSet", entry.voters()));
+      printer.printRow(
+          rowFactory
+              .apply("QuorumEntry")
+              .addField("voterSet", entry.voters())
+              .addField("epochId", entry.epochId()));
     }
     try {
       for (MetadataRecord record : MetadataBatches.decode(entry.payload())) {

@@ -135,9 +135,9 @@ public final class MetadataRecovery {
     directoryIdsByNodeId.put(nodeId, inventory.identity().directoryId());
     ClusterImage image = inventory.decodeImage();
     raiseCounters(inventory, image);
-    // Restored controllers can repeat a Raft epoch, so a matching position alone proves no prefix.
+    // Restored controllers can repeat a Raft epoch, and below feature level 7 an epoch has no id.
     boolean precedesBase =
-        !base.metadata().history().contradictsPosition(inventory.metadata().position())
+        !base.metadata().history().contradictsSnapshot(inventory.metadata())
             && image.getLastBrokerEpoch() <= baseImage.getLastBrokerEpoch();
     if (!precedesBase) {
       divergedIds.add(nodeId);

@@ -18,6 +18,7 @@ public final class EntryBuffer {
 
   private final List<Slot> slots = new ArrayList<>();
   private final TreeMap<Long, VoterSet> voterSetsByOffset = new TreeMap<>();
+  private final TreeMap<Integer, Long> idsByEpoch = new TreeMap<>();
   private LogPosition start;
   private long startByteCount;
 
@@ -97,6 +98,12 @@ public final class EntryBuffer {
     return last == null ? null : last.getValue();
   }
 
+  /** Returns the id of {@code epoch}. {@code snapshot} must cover the trimmed entries. */
+  public long findEpochId(int epoch, Snapshot snapshot) {
+    Long epochId = idsByEpoch.get(epoch);
+    return epochId == null ? snapshot.history().findEpochId(epoch) : epochId;
+  }
+
   Collection<VoterSet> listVoterSetsFrom(long offset) {
     return voterSetsByOffset.tailMap(offset).values();
   }
@@ -105,12 +112,16 @@ public final class EntryBuffer {
     if (entry.voters() != null) {
       voterSetsByOffset.put(getEndOffset(), entry.voters());
     }
+    if (entry.epochId() != LogEntry.NO_EPOCH_ID) {
+      idsByEpoch.put(entry.epoch(), entry.epochId());
+    }
     slots.add(new Slot(entry, getByteCount(getEndOffset()) + entry.getSizeBytes()));
   }
 
   public void removeEntriesFrom(long offset) {
     slots.subList(findIndex(offset), slots.size()).clear();
     voterSetsByOffset.tailMap(offset).clear();
+    idsByEpoch.tailMap(getEndPosition().epoch(), /* inclusive= */ false).clear();
   }
 
   public void removeEntriesBefore(long offset) {
@@ -119,12 +130,14 @@ public final class EntryBuffer {
     start = getPosition(offset);
     slots.subList(0, index).clear();
     voterSetsByOffset.headMap(offset).clear();
+    idsByEpoch.headMap(start.epoch()).clear();
   }
 
   /** Removes all entries and continues at {@code newStart}. */
   public void resetTo(LogPosition newStart) {
     slots.clear();
     voterSetsByOffset.clear();
+    idsByEpoch.clear();
     start = newStart;
   }
 

@@ -1,7 +1,11 @@
 package io.quorumlog.raft.log;
 
+import io.quorumlog.common.wire.Since;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -11,9 +15,10 @@ import java.util.stream.Stream;
  * snapshot that has replaced them.
  *
  * @param epochEnds the last position of each epoch, oldest first
+ * @param idsByEpoch the {@link LogEntry#epochId} of those that have one
  */
-public record EpochHistory(List<LogPosition> epochEnds) {
-  static final EpochHistory EMPTY = new EpochHistory(List.of());
+public record EpochHistory(List<LogPosition> epochEnds, @Since(7) Map<Integer, Long> idsByEpoch) {
+  static final EpochHistory EMPTY = new EpochHistory(List.of(), Map.of());
 
   private static final int MAX_EPOCH_COUNT = 1024;
 
@@ -26,13 +31,31 @@ public record EpochHistory(List<LogPosition> epochEnds) {
       ends.removeFirst();
     }
     ends.add(position);
-    return new EpochHistory(ends);
+    return new EpochHistory(ends, idsByEpoch);
+  }
+
+  /** Returns this history with the epoch id of {@code entry}, if it has one. */
+  EpochHistory addEpochId(LogEntry entry) {
+    return entry.epochId() == LogEntry.NO_EPOCH_ID
+        ? this
+        : new EpochHistory(epochEnds, mergeIds(Map.of(entry.epoch(), entry.epochId())));
+  }
+
+  long findEpochId(int epoch) {
+    return idsByEpoch.getOrDefault(epoch, LogEntry.NO_EPOCH_ID);
+  }
+
+  /** Returns whether the log of {@code other} is known not to be a prefix of this one. */
+  public boolean contradictsSnapshot(Snapshot other) {
+    int epoch = other.position().epoch();
+    return contradictsPosition(other.position())
+        || LogEntry.areEpochIdsDifferent(findEpochId(epoch), other.history().findEpochId(epoch));
   }
 
   /**
    * Returns whether {@code position}, at or below the end of this log, is known not to be in it.
    */
-  public boolean contradictsPosition(LogPosition position) {
+  boolean contradictsPosition(LogPosition position) {
     boolean isDiscarded =
         epochEnds.size() == MAX_EPOCH_COUNT && position.epoch() < epochEnds.getFirst().epoch();
     return position.endOffset() > 0
@@ -51,6 +74,20 @@ public record EpochHistory(List<LogPosition> epochEnds) {
     return new EpochHistory(
         endsByEpoch.values().stream()
             .skip(Math.max(0, endsByEpoch.size() - MAX_EPOCH_COUNT))
-            .toList());
+            .toList(),
+        mergeIds(other.idsByEpoch));
+  }
+
+  /** An epoch with two ids gets none, so that both its logs match. */
+  private Map<Integer, Long> mergeIds(Map<Integer, Long> otherIds) {
+    NavigableMap<Integer, Long> ids = new TreeMap<>(idsByEpoch);
+    otherIds.forEach(
+        (epoch, id) ->
+            ids.merge(
+                epoch, id, (first, second) -> first.equals(second) ? first : LogEntry.NO_EPOCH_ID));
+    while (ids.size() > MAX_EPOCH_COUNT) {
+      ids.pollFirstEntry();
+    }
+    return Collections.unmodifiableMap(ids);
   }
 }

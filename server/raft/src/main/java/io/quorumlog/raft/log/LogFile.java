@@ -1,8 +1,5 @@
 package io.quorumlog.raft.log;
 
-import io.netty.buffer.Unpooled;
-import io.quorumlog.common.wire.StoredLevels;
-import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.VersionedFile;
@@ -20,15 +17,15 @@ import org.jspecify.annotations.Nullable;
  * entry:  CRC-32C (int32), payload length (int32), epoch (int32), offset (int64), payload
  * </pre>
  *
- * The sign bit of the epoch marks an entry whose payload is a voter set. Each checksum covers the
- * rest of its header or entry. Methods block.
+ * The sign bit of the epoch marks an entry whose payload is a voter set or an epoch id. Each
+ * checksum covers the rest of its header or entry. Methods block.
  */
 public final class LogFile {
   static final String NAME = "entries.log";
   static final int ENTRY_HEADER_BYTES = 20;
   private static final int FILE_HEADER_BYTES = 20;
   private static final int FORMAT_VERSION = 3;
-  private static final int VOTER_SET_FLAG = Integer.MIN_VALUE;
+  private static final int QUORUM_BODY_FLAG = Integer.MIN_VALUE;
   private static final String TEMPORARY_NAME = NAME + ".tmp";
 
   /** The longest valid prefix of a file. */
@@ -111,11 +108,7 @@ public final class LogFile {
       entries.appendEntry(
           epoch >= 0
               ? new LogEntry(epoch, payload)
-              : new LogEntry(
-                  epoch & ~VOTER_SET_FLAG,
-                  new byte[0],
-                  VoterSet.CODEC.decodeFully(
-                      Unpooled.wrappedBuffer(payload), StoredLevels.IMPLICIT_LEVEL)));
+              : LogEntry.decodeQuorumBody(epoch & ~QUORUM_BODY_FLAG, ByteBuffer.wrap(payload)));
     }
     return new Contents(start, entries, bytes.position());
   }
@@ -142,7 +135,7 @@ public final class LogFile {
       bytes
           .putInt(0)
           .putInt(body.length)
-          .putInt(entry.voters() == null ? entry.epoch() : entry.epoch() | VOTER_SET_FLAG)
+          .putInt(entry.hasQuorumBody() ? entry.epoch() | QUORUM_BODY_FLAG : entry.epoch())
           .putLong(offset++)
           .put(body);
       Checksums.storeChecksum(bytes, startIndex);

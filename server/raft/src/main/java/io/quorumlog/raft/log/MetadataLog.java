@@ -244,13 +244,17 @@ public final class MetadataLog {
    *
    * @return false, with no change, if this log lacks {@code previous}
    */
-  public boolean mergeEntries(LogPosition previous, List<LogEntry> newEntries) {
+  public boolean mergeEntries(
+      LogPosition previous, long previousEpochId, List<LogEntry> newEntries) {
+    checkEpochId(previous, previousEpochId);
     if (!matchesPosition(previous)) {
       return false;
     }
     long offset = previous.endOffset();
     for (LogEntry entry : newEntries) {
-      if (!matchesPosition(new LogPosition(entry.epoch(), offset + 1))) {
+      var position = new LogPosition(entry.epoch(), offset + 1);
+      checkEpochId(position, entry.epochId());
+      if (!matchesPosition(position)) {
         entries.removeEntriesFrom(offset);
         invalidateDiskFrom(offset);
         appendEntry(entry);
@@ -294,8 +298,13 @@ public final class MetadataLog {
 
   /** Takes over another node's snapshot, unless this log already has the entries that it covers. */
   public void installSnapshot(Snapshot received) {
+    LogPosition committed = entries.getPosition(commitOffset);
+    if (hasOtherEpochId(committed.epoch(), received.history().findEpochId(committed.epoch()))) {
+      throw createLossException(received.position());
+    }
+    checkEpochId(received.position(), received.history().findEpochId(received.position().epoch()));
     if (!matchesPosition(received.position())) {
-      if (received.history().contradictsPosition(entries.getPosition(commitOffset))) {
+      if (received.history().contradictsPosition(committed)) {
         throw createLossException(received.position());
       }
       runtime.countEvent("raft.snapshot_installed");
@@ -336,6 +345,23 @@ public final class MetadataLog {
             ? snapshot.getEndOffset()
             : Math.min(syncedEndOffset, snapshot.getEndOffset());
     entries.removeEntriesBefore(Math.max(entries.getStartOffset(), endOffset));
+  }
+
+  public long findEpochId(int epoch) {
+    return entries.findEpochId(epoch, snapshot);
+  }
+
+  /**
+   * Returns whether this log has {@code epoch} from another leader than that of {@code epochId}.
+   */
+  public boolean hasOtherEpochId(int epoch, long epochId) {
+    return LogEntry.areEpochIdsDifferent(findEpochId(epoch), epochId);
+  }
+
+  private void checkEpochId(LogPosition quorumPosition, long epochId) {
+    if (hasOtherEpochId(quorumPosition.epoch(), epochId)) {
+      throw createLossException(quorumPosition + " of a repeated epoch");
+    }
   }
 
   /** Checks for a position of an authoritative log, which must not contradict committed entries. */

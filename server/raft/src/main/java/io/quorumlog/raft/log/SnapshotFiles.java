@@ -2,6 +2,7 @@ package io.quorumlog.raft.log;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.Varints;
@@ -23,13 +24,17 @@ record SnapshotFiles(Disk disk) {
     VersionedFile<Snapshot> file = createFile(snapshot.getEndOffset());
     // The state is the last component. It can take a fifth of the heap, so it is not copied.
     ByteBuf prefix = Unpooled.buffer();
+    int level =
+        snapshot.history().idsByEpoch().isEmpty()
+            ? StoredLevels.IMPLICIT_LEVEL
+            : FeatureLevels.RAFT_EPOCH_IDS;
     CODEC.encode(
         new Snapshot(snapshot.position(), snapshot.history(), snapshot.voters(), new byte[0]),
-        StoredLevels.IMPLICIT_LEVEL,
+        level,
         prefix);
     Varints.writeLong(prefix.writerIndex(prefix.writerIndex() - 1), snapshot.bytes().length);
     try {
-      file.writeEncodedValue(disk, prefix, snapshot.bytes());
+      file.writeEncodedValue(disk, level, prefix, snapshot.bytes());
     } catch (DiskFullException e) {
       // A later snapshot has another name, so nothing would reuse this space.
       if (disk.containsFile(file.getTemporaryName())) {

@@ -154,6 +154,7 @@ public final class StateMachineDriver implements CommitListener {
     if (entry.epoch() != appliedPosition.epoch()) {
       history = history.extendTo(appliedPosition);
     }
+    history = history.addEpochId(entry);
     if (entry.voters() != null) {
       voters = entry.voters();
     }

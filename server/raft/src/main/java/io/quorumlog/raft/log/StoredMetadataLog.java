@@ -41,6 +41,9 @@ public record StoredMetadataLog(
     for (long offset = snapshot.getEndOffset() + 1; offset <= endOffset; offset++) {
       history = history.extendTo(entries.getPosition(offset));
     }
+    for (LogEntry entry : entries.readEntries(snapshot.getEndOffset(), endOffset)) {
+      history = history.addEpochId(entry);
+    }
     return new Snapshot(entries.getPosition(endOffset), history, findVoters(endOffset), stateBytes);
   }
 

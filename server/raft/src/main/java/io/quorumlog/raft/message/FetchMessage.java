@@ -1,5 +1,6 @@
 package io.quorumlog.raft.message;
 
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.raft.cluster.VoterReport;
@@ -28,7 +29,11 @@ public sealed interface FetchMessage {
 
   /** The controller's cluster, its progress, and the version of its last committed voter set. */
   @WireTag(2)
-  record SourceStatus(@Nullable UUID clusterId, LogPosition committedPosition, int voterSetVersion)
+  record SourceStatus(
+      @Nullable UUID clusterId,
+      LogPosition committedPosition,
+      int voterSetVersion,
+      @Since(7) long committedEpochId)
       implements FetchMessage {}
 
   /**
@@ -46,7 +51,8 @@ public sealed interface FetchMessage {
    * that the source has committed.
    */
   @WireTag(4)
-  record Entries(int sourceEpoch, LogPosition previous, List<LogEntry> entries)
+  record Entries(
+      int sourceEpoch, LogPosition previous, List<LogEntry> entries, @Since(7) long previousEpochId)
       implements FetchMessage {}
 
   /** The answer to a fetch below the start of the log. */

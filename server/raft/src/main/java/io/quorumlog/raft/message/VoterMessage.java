@@ -2,6 +2,7 @@ package io.quorumlog.raft.message;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.raft.cluster.DiskTrust;
@@ -28,7 +29,13 @@ public sealed interface VoterMessage {
             new VoteRequest(0, 0, LogPosition.EMPTY),
             new VoteResponse(0, 0, false, DiskTrust.VERIFIED, LogPosition.EMPTY),
             new AppendRequest(
-                0, 0, LogPosition.EMPTY, List.of(new LogEntry(0, new byte[0])), 0, false),
+                0,
+                0,
+                LogPosition.EMPTY,
+                List.of(new LogEntry(0, new byte[0])),
+                0,
+                false,
+                LogEntry.NO_EPOCH_ID),
             new AppendResponse(0, 0, false, 0, DiskTrust.VERIFIED));
     for (VoterMessage message : messages) {
       Envelope.CODEC.decodeFromBytes(
@@ -107,7 +114,8 @@ public sealed interface VoterMessage {
       LogPosition previous,
       List<LogEntry> entries,
       long commitOffset,
-      boolean isVerified)
+      boolean isVerified,
+      @Since(7) long previousEpochId)
       implements VoterMessage {}
 
   @WireTag(7)

@@ -4,6 +4,7 @@ import io.quorumlog.raft.cluster.ControllerDirectory;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.raft.log.LogPosition;
 import io.quorumlog.raft.log.MetadataLog;
+import io.quorumlog.raft.message.FetchMessage.SourceStatus;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -17,8 +18,8 @@ final class DivergenceDetector {
   private final ControllerDirectory directory;
 
   /**
-   * The controllers whose committed logs are as long as this one but end in an earlier epoch, or
-   * have passed it without its last change of the voters.
+   * The controllers whose committed logs are as long as this one but end in an earlier epoch, have
+   * passed it without its last change of the voters, or end in a repetition of one of its epochs.
    */
   private final Set<Integer> divergedControllerIds = new TreeSet<>();
 
@@ -35,18 +36,20 @@ final class DivergenceDetector {
    * Checks the committed position of a controller of this node's cluster. A position that an
    * outdated voter set has committed is not the quorum's.
    */
-  void checkPosition(int controllerId, LogPosition position, int voterSetVersion) {
+  void checkPosition(int controllerId, SourceStatus status) {
+    LogPosition position = status.committedPosition();
     VoterSet voters = directory.getVoters();
-    boolean hasOutdatedVoters = voterSetVersion < voters.version();
+    boolean hasOutdatedVoters = status.voterSetVersion() < voters.version();
     if (!hasOutdatedVoters) {
       log.checkQuorumPosition(position);
     }
     LogPosition ownPosition = log.getEntries().getEndPosition();
     boolean isAsLong = position.endOffset() >= ownPosition.endOffset();
     boolean hasDiverged =
-        hasOutdatedVoters
-            ? isAsLong || position.epoch() > ownPosition.epoch()
-            : isAsLong && position.epoch() < ownPosition.epoch();
+        log.hasOtherEpochId(position.epoch(), status.committedEpochId())
+            || (hasOutdatedVoters
+                ? isAsLong || position.epoch() > ownPosition.epoch()
+                : isAsLong && position.epoch() < ownPosition.epoch());
     if (!hasDiverged) {
       removeController(controllerId);
       return;

@@ -318,7 +318,11 @@ public final class FetchServer implements CommitListener {
       sendVoters();
       connection.sendMessage(
           FetchMessage.CODEC,
-          new SourceStatus(clusterId, entries.getEndPosition(), getCommittedVoterSetVersion()));
+          new SourceStatus(
+              clusterId,
+              entries.getEndPosition(),
+              getCommittedVoterSetVersion(),
+              entries.findEpochId(getCommittedEpoch(), snapshot)));
     }
 
     private void handleStatus(ObserverStatus status) {
@@ -384,7 +388,13 @@ public final class FetchServer implements CommitListener {
       if (offset != sharedOffset) {
         int maxCopiedBytes = Math.min(maxMessageBytes, MAX_TOTAL_COPIED_BYTES / sessions.size());
         List<LogEntry> batch = entries.readBatch(offset, maxCopiedBytes);
-        var response = new Entries(getCommittedEpoch(), entries.getPosition(offset), batch);
+        LogPosition previous = entries.getPosition(offset);
+        var response =
+            new Entries(
+                getCommittedEpoch(),
+                previous,
+                batch,
+                entries.findEpochId(previous.epoch(), snapshot));
         long endOffset = offset + batch.size();
         if (entries.getSizeBytes(offset, endOffset) > maxCopiedBytes) {
           connection.sendSharedFrame(

@@ -95,7 +95,7 @@ final class MetadataFetcher {
     // Committed entries are the same everywhere, so those of a former source are as good.
     long endOffset = response.previous().endOffset() + response.entries().size();
     if (response.sourceEpoch() >= getMinSourceEpoch()
-        && log.mergeEntries(response.previous(), response.entries())
+        && log.mergeEntries(response.previous(), response.previousEpochId(), response.entries())
         && endOffset > log.getCommitOffset()) {
       log.advanceCommitOffset(endOffset);
       deliverEntries();

@@ -283,7 +283,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
           () -> ClusterIdPin.writeClusterId(runtime.getDisk(), majorityId), this::joinCluster);
     }
     if (isUsableSource(voterId)) {
-      divergence.checkPosition(voterId, status.committedPosition(), status.voterSetVersion());
+      divergence.checkPosition(voterId, status);
     }
     fetcher.getSelector().selectUsableSource();
     fetcher.getSelector().handleCommitHint(voterId, status.committedPosition().endOffset());

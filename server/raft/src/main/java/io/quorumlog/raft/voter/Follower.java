@@ -42,7 +42,7 @@ final class Follower {
     responder = newResponder;
     lastSequence = request.sequence();
     long previousEndOffset = request.previous().endOffset();
-    if (!log.mergeEntries(request.previous(), request.entries())) {
+    if (!log.mergeEntries(request.previous(), request.previousEpochId(), request.entries())) {
       // After a conflict, skip the uncommitted tail in one step: it is short.
       long endOffset = log.getEntries().getEndOffset();
       sendResponse(false, previousEndOffset > endOffset ? endOffset : log.getCommitOffset());

@@ -1,5 +1,6 @@
 package io.quorumlog.raft.voter;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.raft.VoterChange;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.raft.log.LogEntry;
@@ -56,8 +57,21 @@ final class Leadership {
     checks = new LeadershipChecks(context, followers);
     health = new LeaderHealth(context, followers, commits);
     voterChanger = new VoterChanger(context, new ChangeActions());
-    // The first leader of a cluster stores the configured voters.
-    appendQuorumEntry(log.findLatestVoters() == null ? context.getVoters() : null);
+    appendQuorumEntry(createFirstEntry());
+  }
+
+  /** The first leader of a cluster stores the configured voters. */
+  private LogEntry createFirstEntry() {
+    if (log.findLatestVoters() == null) {
+      return LogEntry.forVoters(epoch, context.getVoters());
+    }
+    // A restarted voter may not have applied the feature level yet.
+    boolean usesIds =
+        context.runtime().getFeatureLevel() >= FeatureLevels.RAFT_EPOCH_IDS
+            || log.findEpochId(log.getEntries().getEndPosition().epoch()) != LogEntry.NO_EPOCH_ID;
+    return LogEntry.forEpochId(
+        epoch,
+        usesIds ? context.loop().getRandom().nextLong(1, Long.MAX_VALUE) : LogEntry.NO_EPOCH_ID);
   }
 
   int getEpoch() {
@@ -99,7 +113,7 @@ final class Leadership {
     if (!newVoters.equals(voters) && voters.equals(log.findVoters(log.getCommitOffset()))) {
       LOG.info("Changing the witnesses from {} to {}", voters.witnessIds(), newVoters.witnessIds());
       context.runtime().countEvent("raft.witness_set_appended");
-      appendQuorumEntry(newVoters);
+      appendQuorumEntry(LogEntry.forVoters(epoch, newVoters));
     }
   }
 
@@ -195,14 +209,14 @@ final class Leadership {
     checks.failChecks();
   }
 
-  private long appendQuorumEntry(@Nullable VoterSet newVoters) {
+  private long appendQuorumEntry(LogEntry entry) {
     long offset = log.getEntries().getEndOffset();
-    VoterSet voters = newVoters == null ? context.getVoters() : newVoters;
+    VoterSet voters = entry.voters() == null ? context.getVoters() : entry.voters();
     if (context.getVoters().getSize() == 1 && voters.getSize() > 1) {
       syncBeforeSendOffset = offset + 1;
     }
     followers.setVoters(voters);
-    log.appendEntry(new LogEntry(epoch, new byte[0], newVoters));
+    log.appendEntry(entry);
     scheduleSend();
     return offset;
   }
@@ -223,7 +237,7 @@ final class Leadership {
   private final class ChangeActions implements VoterChanger.Leader {
     @Override
     public long appendQuorumEntry(@Nullable VoterSet voters) {
-      long offset = Leadership.this.appendQuorumEntry(voters);
+      long offset = Leadership.this.appendQuorumEntry(LogEntry.forVoters(epoch, voters));
       onLogChange.run();
       return offset;
     }

@@ -3,6 +3,7 @@ package io.quorumlog.raft.voter;
 import io.quorumlog.raft.cluster.DiskTrust;
 import io.quorumlog.raft.log.EntryBuffer;
 import io.quorumlog.raft.log.LogEntry;
+import io.quorumlog.raft.log.LogPosition;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.SnapshotChunk;
@@ -195,6 +196,7 @@ final class Replicator {
   }
 
   private void sendEntries(List<LogEntry> batch) {
+    LogPosition previous = entries.getPosition(nextOffset);
     transferredSnapshot = null;
     sentSequence = nextSequence.getAsLong();
     sentCommitOffset = log.getCommitOffset();
@@ -209,10 +211,11 @@ final class Replicator {
             new AppendRequest(
                 context.getEpoch(),
                 sentSequence,
-                entries.getPosition(nextOffset),
+                previous,
                 batch,
                 sentCommitOffset,
-                isVerified));
+                isVerified,
+                log.findEpochId(previous.epoch())));
     nextOffset += batch.size();
   }
 

@@ -59,8 +59,8 @@ public final class MetadataLogParser {
     long offset = bytes.getLong(position + 12);
     epochs.subList(Math.toIntExact(offset - startOffset) + 1, epochs.size()).clear();
     votersByOffset.tailMap(offset).clear();
-    // The sign bit of the epoch marks a voter set.
-    if (markedEpoch < 0) {
+    // The sign bit of the epoch marks a voter set, or an epoch id of eight bytes.
+    if (markedEpoch < 0 && payloadBytes != Long.BYTES) {
       votersByOffset.put(
           offset,
           VoterSet.CODEC.decodeFully(
