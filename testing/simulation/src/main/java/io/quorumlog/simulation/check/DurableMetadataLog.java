@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.check;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
@@ -44,13 +45,12 @@ public record DurableMetadataLog(
     if (!voterIds.isEmpty() || startOffset == 0 || disk.wasCorrupted()) {
       return this;
     }
-    // The format version precedes the value.
+    // The feature level and the format version precede the value.
     byte[] fileBytes =
         disk.readDurableBytes(String.format(Locale.ROOT, "metadata/snapshot-%020d", startOffset));
-    Snapshot snapshot =
-        SNAPSHOT_CODEC.decode(
-            Unpooled.wrappedBuffer(fileBytes).skipBytes(Integer.BYTES),
-            StoredLevels.IMPLICIT_LEVEL);
+    ByteBuf contents = Unpooled.wrappedBuffer(fileBytes);
+    int level = Math.max(StoredLevels.IMPLICIT_LEVEL, contents.readShort());
+    Snapshot snapshot = SNAPSHOT_CODEC.decode(contents.skipBytes(Short.BYTES), level);
     VoterSet voters = Objects.requireNonNull(snapshot.voters());
     return new DurableMetadataLog(startOffset, epochs, voters.getIds(), voters.witnessIds());
   }
