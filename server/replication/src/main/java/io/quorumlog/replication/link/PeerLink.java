@@ -1,6 +1,7 @@
 package io.quorumlog.replication.link;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.Varints;
@@ -41,8 +42,11 @@ public final class PeerLink {
   /** The sender reaches a controller quorum. */
   private static final int QUORUM_REACHABLE = 8;
 
+  /** Three bits hold the sender's {@link FlushScheduler#getPressureGrade}. */
+  private static final int PRESSURE_SHIFT = 4;
+
   private static final int ALL_FLAGS =
-      ACK_REQUESTED | SYNC_REQUESTED | PROGRESS_REPORTED | QUORUM_REACHABLE;
+      ACK_REQUESTED | SYNC_REQUESTED | PROGRESS_REPORTED | QUORUM_REACHABLE | 7 << PRESSURE_SHIFT;
 
   private final ReplicationEnvironment environment;
   private final FlushScheduler scheduler;
@@ -72,6 +76,7 @@ public final class PeerLink {
   private long lastCountedTickNanos;
   private long lastSendNanos;
   private long peerWalPosition;
+  private int peerPressureGrade;
 
   PeerLink(
       ReplicationEnvironment environment,
@@ -128,10 +133,18 @@ public final class PeerLink {
 
   void recordAckLatency(long latencyNanos) {
     peer.recordAckLatency(latencyNanos);
-    // Writes do not wait for a cold or slow peer, so it must not stretch the tick.
-    if (!peer.isWarmingUp() && !peer.isSlow()) {
+    if (mayLengthenTick()) {
       scheduler.recordAckLatency(latencyNanos);
     }
+  }
+
+  int getPeerPressureGrade() {
+    return mayLengthenTick() ? peerPressureGrade : 0;
+  }
+
+  /** Writes do not wait for a cold or slow peer, so it must not delay them through the tick. */
+  private boolean mayLengthenTick() {
+    return !peer.isWarmingUp() && !peer.isSlow();
   }
 
   boolean isWritable() {
@@ -213,6 +226,7 @@ public final class PeerLink {
     if ((flags & ~ALL_FLAGS) != 0) {
       throw new MalformedMessageException("replication frame has flags=" + flags);
     }
+    peerPressureGrade = flags >> PRESSURE_SHIFT;
     tickClock.advanceTo(Varints.readLong(frame));
     long ackedSequence = Varints.readLong(frame);
     peerWalPosition = Varints.readLong(frame);
@@ -331,8 +345,9 @@ public final class PeerLink {
   private void writeHeader(ByteBuf output) {
     int level = connection.getFeatureLevel();
     MessageLevels.writeLevel(output, level);
+    int pressureGrade = level < FeatureLevels.REPORTS_CPU_PRESSURE ? 0 : scheduler.getPressureGrade();
     output.writeByte(
-        (hasUnreportedProgress ? PROGRESS_REPORTED : 0)
+        (pressureGrade << PRESSURE_SHIFT) | (hasUnreportedProgress ? PROGRESS_REPORTED : 0)
             | (environment.session().isQuorumReachable() ? QUORUM_REACHABLE : 0));
     hasUnreportedProgress = false;
     Varints.writeLong(output, tickClock.getNanos());

@@ -136,6 +136,18 @@ public final class Peers {
     return peersById.size();
   }
 
+  /** Returns the highest {@link FlushScheduler#getPressureGrade} that a peer has reported. */
+  public int getMaxPressureGrade() {
+    int maxGrade = 0;
+    for (Peer peer : peersById.values()) {
+      PeerLink link = peer.getLink();
+      if (link != null) {
+        maxGrade = Math.max(maxGrade, link.getPeerPressureGrade());
+      }
+    }
+    return maxGrade;
+  }
+
   public void checkPeers() {
     peersById.values().removeIf(Peer::closeIfUnused);
     updateMedianDelay();

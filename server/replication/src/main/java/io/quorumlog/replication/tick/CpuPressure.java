@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The longest tick interval that a shortage of CPU time justifies, here or at the peers. A tick
+ * The longest tick interval that a shortage of CPU time justifies on this broker. A tick
  * saves CPU time by delaying writes, so a broker with spare capacity has none
  * (journal/tick-under-pressure.md).
  */
@@ -26,19 +26,29 @@ final class CpuPressure {
 
   private static final double LOW_MACHINE_UTILIZATION = 0.35;
 
-  private final long nominalNanos;
+  private final long minNanos;
   private final Supplier<LoopLoad> loadSampler;
   private @Nullable LoopLoad sampleStart;
   private long intervalNanos;
   private boolean isMachineBusy;
 
   CpuPressure(long nominalNanos, Supplier<LoopLoad> loadSampler) {
-    this.nominalNanos = nominalNanos;
+    this.minNanos = Math.max(1, nominalNanos / NOMINAL_TO_MIN_INTERVAL_RATIO);
     this.loadSampler = loadSampler;
   }
 
   long getIntervalNanos() {
     return intervalNanos;
+  }
+
+  /** Returns 0 for no interval, 1 for the shortest, and one more for each doubling of it. */
+  int getGrade() {
+    return Long.SIZE - Long.numberOfLeadingZeros(Math.ceilDiv(intervalNanos, minNanos));
+  }
+
+  /** Returns the interval of a broker with {@code grade}. */
+  long convertGradeToNanos(int grade) {
+    return grade == 0 ? 0 : minNanos << (grade - 1);
   }
 
   /** Sets the interval to 0 for at least one sample, unless the machine is busy. */
@@ -50,7 +60,7 @@ final class CpuPressure {
   }
 
   /** Halves the interval, keeps it, or raises it by powers of two up to {@code maxNanos}. */
-  void adaptInterval(long nowNanos, long maxNanos, double meanAckLatencyNanos) {
+  void adaptInterval(long nowNanos, long maxNanos) {
     intervalNanos = Math.min(intervalNanos, maxNanos);
     if (maxNanos == 0) {
       sampleStart = null;
@@ -59,31 +69,26 @@ final class CpuPressure {
     } else if (nowNanos - sampleStart.elapsedNanos() >= SAMPLE_NANOS) {
       LoopLoad sampleEnd = loadSampler.get();
       intervalNanos =
-          computeInterval(sampleEnd.subtract(sampleStart), maxNanos, meanAckLatencyNanos);
+          computeInterval(sampleEnd.subtract(sampleStart), maxNanos);
       sampleStart = sampleEnd;
     }
   }
 
-  private long computeInterval(LoopLoad load, long maxNanos, double meanAckLatencyNanos) {
+  private long computeInterval(LoopLoad load, long maxNanos) {
     isMachineBusy =
         load.getMachineUtilization()
             > (isMachineBusy ? LOW_MACHINE_UTILIZATION : HIGH_MACHINE_UTILIZATION);
-    if (isMachineBusy) {
-      return maxNanos;
-    }
-    long minNanos = Math.max(1, nominalNanos / NOMINAL_TO_MIN_INTERVAL_RATIO);
     long doubledNanos = Math.max(minNanos, 2 * intervalNanos);
     double targetNanos = INTERVAL_TO_CORE_WAIT_RATIO * (double) load.getMeanCoreWaitNanos();
-    if (meanAckLatencyNanos >= nominalNanos / 2.0) {
-      targetNanos = Math.max(targetNanos, 2 * meanAckLatencyNanos);
-    }
-    if (load.getUtilization() > HIGH_UTILIZATION || targetNanos >= doubledNanos) {
+    if (load.getUtilization() > HIGH_UTILIZATION
+        || load.getMachineUtilization() > HIGH_MACHINE_UTILIZATION
+        || targetNanos >= doubledNanos) {
       while (2 * doubledNanos <= Math.min(targetNanos, (double) maxNanos)) {
         doubledNanos *= 2;
       }
       return Math.min(doubledNanos, maxNanos);
     }
-    if (load.getUtilization() < LOW_UTILIZATION && targetNanos < 0.75 * intervalNanos) {
+    if (!isMachineBusy && load.getUtilization() < LOW_UTILIZATION && targetNanos < 0.75 * intervalNanos) {
       return intervalNanos / 2 < minNanos ? 0 : intervalNanos / 2;
     }
     return intervalNanos;

@@ -114,6 +114,11 @@ public final class FlushScheduler {
     return loop.getNanos() + interval.roundDown(nowNanos) + interval.getNanos() - nowNanos;
   }
 
+  /** Returns how short of CPU time this broker is, from 0 to 5. */
+  public int getPressureGrade() {
+    return interval.getPressureGrade();
+  }
+
   /** Records how long a peer took to acknowledge a frame. */
   public void recordAckLatency(long latencyNanos) {
     interval.recordAckLatency(latencyNanos);

@@ -6,9 +6,9 @@ import java.util.function.Supplier;
 
 /**
  * The interval between the ticks of {@link FlushScheduler}. It is what {@link CpuPressure} asks
- * for, within a limit. That is 0 under light load, where a tick would gather nothing, and grows
+ * for, here or at a peer, within a limit. That is 0 under light load, where a tick would gather nothing, and grows
  * with the append rate in powers of two, so the ticks of a busier broker are also ticks of its
- * peers. It is stretched further while the peers are slow to acknowledge, so that a shortage of CPU
+ * peers. At the limit it is stretched further while the peers are slow to acknowledge, so that a shortage of CPU
  * time makes batches larger (journal/messages-per-record.md).
  */
 public final class TickInterval {
@@ -77,8 +77,17 @@ public final class TickInterval {
     return stepNanos == 0 ? timeNanos : timeNanos - Math.floorMod(timeNanos, stepNanos);
   }
 
-  /** Derives the interval from the load since the previous call. */
-  public void adaptToLoad(long nowNanos, int peerCount) {
+  /** Returns the grade of this broker's own pressure, so that a peer's does not return to it. */
+  int getPressureGrade() {
+    return pressure.getGrade();
+  }
+
+  /**
+   * Derives the interval from the load since the previous call.
+   *
+   * @param peerPressureGrade the highest {@link #getPressureGrade} of the peers
+   */
+  public void adaptToLoad(long nowNanos, int peerCount, int peerPressureGrade) {
     double sampleRate = appendCount * 1e9 / Math.max(1, nowNanos - sampleStartNanos);
     appendsPerSecond = (appendsPerSecond + sampleRate) / 2;
     appendCount = 0;
@@ -95,9 +104,10 @@ public final class TickInterval {
     latencySumNanos = 0;
     latencyCount = 0;
     long maxNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount;
-    pressure.adaptInterval(nowNanos, maxNanos, meanLatencyNanos);
-    unstretchedNanos = pressure.getIntervalNanos();
-    stretch = computeStretch();
+    pressure.adaptInterval(nowNanos, maxNanos);
+    long peerNanos = Math.min(maxNanos, pressure.convertGradeToNanos(peerPressureGrade));
+    unstretchedNanos = Math.max(pressure.getIntervalNanos(), peerNanos);
+    stretch = unstretchedNanos == maxNanos ? computeStretch() : 1;
     intervalNanos = stretch * unstretchedNanos;
   }
 

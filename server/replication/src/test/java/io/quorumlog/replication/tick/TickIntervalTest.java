@@ -15,6 +15,7 @@ class TickIntervalTest {
 
   private LoopLoad load = new LoopLoad(0, 0, 0, 0, 0, 0);
   private int machineIdlePercent = 100;
+  private int peerPressureGrade;
 
   @ParameterizedTest
   @CsvSource({
@@ -76,7 +77,8 @@ class TickIntervalTest {
     "0.4, 10, 1, 16",
     "0.9, 10, 1, 16",
     "0.2, 100, 1, 4",
-    "0.2, 10, 7, 8"
+    "0.2, 10, 7, 0",
+"0.2, 100, 12, 4"
   })
   void shrinksOnlyWithoutPressure(
       double utilization, long coreWaitMicros, long ackLatencyMillis, long expectedMillis) {
@@ -112,6 +114,24 @@ class TickIntervalTest {
     assertThat(interval.getNanos()).isEqualTo(expectedMillis * 1_000_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "3, 4", "5, 16", "7, 16"})
+  void followsPressureOfPeerWithoutReportingItBack(int grade, long expectedMillis) {
+    TickInterval interval = createInterval();
+    peerPressureGrade = grade;
+    runBusySeconds(interval, 0.1, 10, 1);
+    assertThat(interval.getNanos()).isEqualTo(expectedMillis * 1_000_000);
+    assertThat(interval.getPressureGrade()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 0", "40, 1", "150, 3", "5000, 5"})
+  void reportsItsOwnPressure(long coreWaitMicros, int expectedGrade) {
+    TickInterval interval = createInterval();
+    runBusySeconds(interval, 0.1, coreWaitMicros, 1);
+    assertThat(interval.getPressureGrade()).isEqualTo(expectedGrade);
+  }
+
   private TickInterval createInterval() {
     return new TickInterval(ReplicationConfig.parseSettings(new Settings(Map.of())), 0, () -> load);
   }
@@ -142,6 +162,6 @@ class TickIntervalTest {
             load.timeSliceCount() + 100,
             load.machineTime() + 100,
             load.machineIdleTime() + machineIdlePercent);
-    interval.adaptToLoad(load.elapsedNanos(), peerCount);
+    interval.adaptToLoad(load.elapsedNanos(), peerCount, peerPressureGrade);
   }
 }
