@@ -50,3 +50,23 @@ no fault. The window is 12 s long and starts 27 s after the run does.
 **Limited inlining is the default.** It saves about 30% of a node's CPU in its first 40 s and 38 MiB, and the broker loop
 costs about 3% more. After hours, when nothing is left to compile, only that cost remains. C1 alone starts cheapest, but its
 loop costs 26% more for ever. The expectation that two compiler threads alone would help was wrong: 47.9 s against 44.4 s.
+
+## A heap that is too tight
+
+**Problem.** On [separate machines](separate-machines.md), the safepoint logs showed a marking cycle on every broker every 5 s. The heap stayed near its initial 96 MB, 40 MB of it was live, and each
+checkpoint's large arrays crossed the threshold of 45%. A Produce request waits for a leader and four peers, so about a tenth of the requests met a pause.
+
+48 brokers on 8 machines with 250,000 records/s, one run each, in this order. The hypervisor took up to 43% of single machines in the last run, and 27% or less in the two before it, so the latencies do not rank the collectors.
+
+| Collector | Pauses per broker and minute | Mean, ms | Brokers' cores | RSS, MiB | Stock p99, ms |
+|---|---|---|---|---|---|
+| G1, 96 MB, young generation of 32 MB | 50 to 90 | 9 to 15 | 11.2 | 324 | 172 |
+| G1, 320 MB, 128 MB | 7 to 14 | 10 to 20 | 10.8 | 468 | 112 |
+| Generational Shenandoah, 400 MB | 15 | under 1 | 10.9 | 653 | 128 |
+| ZGC, 400 MB | not counted | 0.1 on 8 brokers | 11.7 | 608 | 88 |
+| G1, 320 MB, again | not counted | | 11.2 | 470 | 185 |
+
+The first run had a longer warm-up, and so half a core less of compilation. The concurrent collectors need a heap several times the live data at all times, which a broker with 512 MiB lacks.
+
+**Taken: G1, with `MinHeapFreeRatio=80`.** A fixed initial size would raise the limit of a small broker, and a percentage of the memory would give each broker of a large machine gigabytes.
+With the ratio, the first marking cycle grows the heap to five times its use, within the old limit, and the young generation may take a third of it. An idle broker never marks, and stays small.

@@ -47,3 +47,13 @@ Commit 0cbdb220 alternated with fe1d4cc6, with warm-ups of 12 and 25 s, and one 
 
 On `standard` the brokers still doubled their CPU time for little, and the stall got worse. Most of it passes before the producers reroute, and their threads are nearly saturated there.
 So a fourth signal was added: once the whole machine is half busy, the interval is the one for the append rate, and a leader change does not reset it.
+
+## The peers state their pressure
+
+With [one broker per machine](separate-machines.md), the machines were 84% idle, and yet produce p50 drifted between 14 and 21 ms. A round trip of 2 ms and a sync of 2 ms already reach the latency
+that stood for a peer's pressure. A tick then adds to the peer's latency, which holds the tick up, and at 8 ms doubles it again. Brokers in separate data centers would have had a tick of 32 ms for ever.
+
+From level 7 each replication frame carries the interval that its sender's own signals ask for, in three bits, and a broker takes the longest. Latency only stretches an interval that is at its limit.
+A half-busy machine doubles the interval once per sample instead of taking the limit, because a dedicated machine is near that threshold without a tick and far below it with a short one.
+
+CPU steal of up to 60% hid the gain on those machines. In one run each, a quiet second's longest latency was 17 to 30 ms with this change and ZGC, and 25 to 45 before.

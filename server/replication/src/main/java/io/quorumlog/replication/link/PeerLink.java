@@ -345,9 +345,11 @@ public final class PeerLink {
   private void writeHeader(ByteBuf output) {
     int level = connection.getFeatureLevel();
     MessageLevels.writeLevel(output, level);
-    int pressureGrade = level < FeatureLevels.REPORTS_CPU_PRESSURE ? 0 : scheduler.getPressureGrade();
+    int pressureGrade =
+        level < FeatureLevels.REPORTS_CPU_PRESSURE ? 0 : scheduler.getPressureGrade();
     output.writeByte(
-        (pressureGrade << PRESSURE_SHIFT) | (hasUnreportedProgress ? PROGRESS_REPORTED : 0)
+        (pressureGrade << PRESSURE_SHIFT)
+            | (hasUnreportedProgress ? PROGRESS_REPORTED : 0)
             | (environment.session().isQuorumReachable() ? QUORUM_REACHABLE : 0));
     hasUnreportedProgress = false;
     Varints.writeLong(output, tickClock.getNanos());

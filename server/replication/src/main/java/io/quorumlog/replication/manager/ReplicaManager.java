@@ -303,7 +303,10 @@ public final class ReplicaManager implements Replicas {
     isolation.handleMonitorRun();
     retentionClock.handleMonitorRun();
     compactionSweep.handleMonitorRun();
-    services.tickInterval().adaptToLoad(environment.loop().getNanos(), peers.getPeerCount(), peers.getMaxPressureGrade());
+    services
+        .tickInterval()
+        .adaptToLoad(
+            environment.loop().getNanos(), peers.getPeerCount(), peers.getMaxPressureGrade());
     peers.checkPeers();
     fencingDialer.handleMonitorRun();
 

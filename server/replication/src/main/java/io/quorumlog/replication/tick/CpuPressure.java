@@ -6,8 +6,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The longest tick interval that a shortage of CPU time justifies on this broker. A tick
- * saves CPU time by delaying writes, so a broker with spare capacity has none
+ * The longest tick interval that a shortage of CPU time justifies on this broker. A tick saves CPU
+ * time by delaying writes, so a broker with spare capacity has none
  * (journal/tick-under-pressure.md).
  */
 final class CpuPressure {
@@ -68,8 +68,7 @@ final class CpuPressure {
       sampleStart = loadSampler.get();
     } else if (nowNanos - sampleStart.elapsedNanos() >= SAMPLE_NANOS) {
       LoopLoad sampleEnd = loadSampler.get();
-      intervalNanos =
-          computeInterval(sampleEnd.subtract(sampleStart), maxNanos);
+      intervalNanos = computeInterval(sampleEnd.subtract(sampleStart), maxNanos);
       sampleStart = sampleEnd;
     }
   }
@@ -88,7 +87,9 @@ final class CpuPressure {
       }
       return Math.min(doubledNanos, maxNanos);
     }
-    if (!isMachineBusy && load.getUtilization() < LOW_UTILIZATION && targetNanos < 0.75 * intervalNanos) {
+    if (!isMachineBusy
+        && load.getUtilization() < LOW_UTILIZATION
+        && targetNanos < 0.75 * intervalNanos) {
       return intervalNanos / 2 < minNanos ? 0 : intervalNanos / 2;
     }
     return intervalNanos;

@@ -6,10 +6,11 @@ import java.util.function.Supplier;
 
 /**
  * The interval between the ticks of {@link FlushScheduler}. It is what {@link CpuPressure} asks
- * for, here or at a peer, within a limit. That is 0 under light load, where a tick would gather nothing, and grows
- * with the append rate in powers of two, so the ticks of a busier broker are also ticks of its
- * peers. At the limit it is stretched further while the peers are slow to acknowledge, so that a shortage of CPU
- * time makes batches larger (journal/messages-per-record.md).
+ * for, here or at a peer, within a limit. That is 0 under light load, where a tick would gather
+ * nothing, and grows with the append rate in powers of two, so the ticks of a busier broker are
+ * also ticks of its peers. At the limit it is stretched further while the peers are slow to
+ * acknowledge, so that a shortage of CPU time makes batches larger
+ * (journal/messages-per-record.md).
  */
 public final class TickInterval {
   /** The share of the busy rate below which the interval is 0. */

@@ -78,7 +78,7 @@ class TickIntervalTest {
     "0.9, 10, 1, 16",
     "0.2, 100, 1, 4",
     "0.2, 10, 7, 0",
-"0.2, 100, 12, 4"
+    "0.2, 100, 12, 4"
   })
   void shrinksOnlyWithoutPressure(
       double utilization, long coreWaitMicros, long ackLatencyMillis, long expectedMillis) {
