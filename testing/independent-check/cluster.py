@@ -28,6 +28,7 @@ SMALL_NODE_LIMITS = {"metadata.log.max.entries.between.snapshots": 200}
 SMALL_BROKER_LIMITS = {
     "log.cache.bytes": 1 << 20, "log.checkpoint.bytes": 1 << 19, "log.wal.file.bytes": 1 << 20, "log.checkpoint.interval.ms": 5000,
     "log.retention.check.interval.ms": 2000, "log.scrub.interval.ms": 5000, "offsets.checkpoint.interval.bytes": 16384,
+    "log.wal.bypass.bytes": 128,
 }
 
 

@@ -11,6 +11,13 @@ public final class StorageSettings {
 
   public static final Setting<Integer> WAL_FILE_BYTES =
       Setting.ofInt("log.wal.file.bytes", 8 * MIB, 4 * KIB, 1024 * MIB, "The size of a WAL file.");
+  public static final Setting<Integer> WAL_BYPASS_BYTES =
+      Setting.ofInt(
+          "log.wal.bypass.bytes",
+          32 * KIB,
+          128,
+          Integer.MAX_VALUE,
+          "The bytes of one partition in one sync from which its large batches go straight to a segment, and are written only once. It is also the smallest read of such batches, so raise it on a disk with slow seeks.");
   public static final Setting<Integer> CACHE_BYTES =
       Setting.ofInt(
           "log.cache.bytes",
@@ -131,6 +138,7 @@ public final class StorageSettings {
   public static final List<Setting<?>> ALL =
       List.of(
           WAL_FILE_BYTES,
+          WAL_BYPASS_BYTES,
           CACHE_BYTES,
           CACHE_RETENTION,
           BACKLOG_CACHE_BYTES,

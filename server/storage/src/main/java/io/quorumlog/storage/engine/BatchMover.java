@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.segment.SegmentBlock;
+import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.segment.SegmentWriter;
@@ -19,7 +21,8 @@ import java.util.stream.LongStream;
 
 /**
  * Copies batches from the WAL into a segment through a window of memory. The batches of one window
- * are read in WAL order, so that neighbours share a read.
+ * are read in WAL order, so that neighbours share a read. A batch that the segment has held since it was open is
+ * only indexed.
  */
 final class BatchMover {
   /** The gap up to which one larger read is cheaper than two system calls. */
@@ -27,7 +30,11 @@ final class BatchMover {
 
   /** Consecutive batches of one log, from {@code firstTailIndex}, that are in the window. */
   private record Run(
-      PartitionId partitionId, LogState log, int firstTailIndex, int firstBatchIndex) {}
+      PartitionId partitionId,
+      LogState log,
+      int firstTailIndex,
+      int firstBatchIndex,
+      boolean startsBlock) {}
 
   /** Learns of each batch that cannot be read, once. */
   interface DamageHandler {
@@ -68,7 +75,12 @@ final class BatchMover {
    * {@link #flushWindow}.
    */
   void addBatches(PartitionId partitionId, LogState log, int batchCount) throws IOException {
+    boolean followsKeptBatch = false;
     for (int tailIndex = 0; tailIndex < batchCount; tailIndex++) {
+      if (tryIndexKeptBatch(partitionId, log, tailIndex)) {
+        followsKeptBatch = true;
+        continue;
+      }
       int sizeBytes = log.tail.getSizeBytes(tailIndex);
       if ((long) windowIndexes.topInt() + sizeBytes > window.capacity()) {
         flushWindow();
@@ -77,9 +89,10 @@ final class BatchMover {
         moveLargeBatch(partitionId, log, tailIndex);
         continue;
       }
-      if (tailIndex == 0 || runs.isEmpty()) {
-        runs.add(new Run(partitionId, log, tailIndex, positions.size()));
+      if (tailIndex == 0 || runs.isEmpty() || followsKeptBatch) {
+        runs.add(new Run(partitionId, log, tailIndex, positions.size(), followsKeptBatch));
       }
+      followsKeptBatch = false;
       positions.add(log.tail.getPosition(tailIndex));
       windowIndexes.add(windowIndexes.topInt() + sizeBytes);
     }
@@ -100,6 +113,27 @@ final class BatchMover {
     positions.clear();
     windowIndexes.size(1);
     damageByBatchIndex.clear();
+  }
+
+  private boolean tryIndexKeptBatch(PartitionId partitionId, LogState log, int tailIndex) {
+    if (writer.getFileNumber() < FileNames.FIRST_OPEN_SEGMENT_NUMBER) {
+      return false;
+    }
+    WalFrame frame = WalFrame.findFrame(frames, log.tail.getPosition(tailIndex));
+    if (frame == null || !frame.isReference() || frame.generation() != writer.getFileNumber()) {
+      return false;
+    }
+    writer.indexKeptBlock(
+        new SegmentBlock(
+            partitionId,
+            log.tail.getEndOffset(tailIndex),
+            log.tail.getMaxTimestamp(tailIndex),
+            frame.fileOffset(),
+            log.tail.getSizeBytes(tailIndex),
+            frame.checksum(),
+            false,
+            false));
+    return true;
   }
 
   /**
@@ -138,6 +172,9 @@ final class BatchMover {
   }
 
   private void indexRun(Run run, int endBatchIndex, ByteBuffer view) {
+    if (run.startsBlock()) {
+      writer.finishBlock();
+    }
     for (int index = run.firstBatchIndex(); index < endBatchIndex; index++) {
       int tailIndex = run.firstTailIndex() + index - run.firstBatchIndex();
       DamagedDataException damage = damageByBatchIndex.get(index);

@@ -207,6 +207,14 @@ record Checkpoint(
     return names;
   }
 
+  /** Returns the segments in {@code disk} that are open, or were so and are obsolete. */
+  List<String> listUnlistedOpenSegments(Disk disk) throws IOException {
+    Set<String> listedNames = listDataFileNames();
+    return disk.listFiles().stream()
+        .filter(name -> FileNames.isOpenSegmentName(name) && !listedNames.contains(name))
+        .toList();
+  }
+
   private static boolean hasContentsOfFirstCopy(Disk disk, String name) throws IOException {
     return disk.containsFile(name)
         && readContents(disk, name).equals(readContents(disk, FILE_NAMES.getFirst()));

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
@@ -68,6 +69,7 @@ final class CheckpointWriter {
    *     needed
    * @param obsoleteGenerations the WAL files that only the previous checkpoint needed
    * @param badSectorFileNames the files from which a read error kept batches from being copied
+   * @param openSegmentCount how many open segments it has completed or copied
    */
   record Result(
       Checkpoint checkpoint,
@@ -78,7 +80,8 @@ final class CheckpointWriter {
       long producerCutoffMillis,
       List<String> obsoleteFileNames,
       List<Integer> obsoleteGenerations,
-      Set<String> badSectorFileNames) {}
+      Set<String> badSectorFileNames,
+      int openSegmentCount, int copiedSegmentCount) {}
 
   /**
    * What a checkpoint has changed in one log.
@@ -161,7 +164,11 @@ final class CheckpointWriter {
     return Math.max(previous.number(), maxFileNumber);
   }
 
-  void setWalCache(WalBuffer.Snapshot walCache) {
+  /**
+   * Also lets checkpoints complete open segments. During recovery they are only read, because WAL
+   * entries that damage has kept from being replayed may refer to their later bytes.
+   */
+  void attachWal(WalBuffer.Snapshot walCache) {
     this.walCache = walCache;
   }
 
@@ -181,9 +188,10 @@ final class CheckpointWriter {
    * Replays the synced WAL up to {@code end} and writes the checkpoint there.
    *
    * @param knownFrames frames below {@code end} that are replayed from memory, in order
+   * @param committedOffsets the ends of batches below {@code end} that were committed after it
    * @throws DamagedDataException if the WAL cannot be replayed
    */
-  Result advanceTo(WalCursor end, List<SyncedFrame> knownFrames, long nowMillis)
+  Result advanceTo(WalCursor end, List<SyncedFrame> knownFrames, Map<PartitionId, Long> committedOffsets, long nowMillis)
       throws IOException {
     List<WalFrame> frames = new ArrayList<>(previous.tailFrames());
     try (OpenFiles files = new OpenFiles(disk);
@@ -191,13 +199,17 @@ final class CheckpointWriter {
       // Any early end is damage here, so no later file needs to prove it.
       WalScanner scanner = new WalScanner(List.of(), files, readBuffer, previous.walStart());
       for (SyncedFrame known : knownFrames) {
-        scanner.replaySyncedFrames(replay, frames, known.frame().position());
-        Objects.requireNonNull(known.headers()).applyEntries(replay, known.frame().position());
-        frames.add(known.frame());
-        scanner.skipFrame(known.frame());
+        scanner.replaySyncedFrames(replay, frames, known.position());
+        Objects.requireNonNull(known.headers()).applyEntries(replay, known.position());
+        frames.addAll(known.parts());
+        scanner.skipFrame(known);
       }
       scanner.replaySyncedFrames(replay, frames, end.position());
     }
+    committedOffsets.forEach(
+        (partitionId, offset) ->
+            Objects.requireNonNull(state.logs.get(partitionId))
+                .applyEntry(WalEntry.Type.HIGH_WATERMARK, offset));
     return writeCheckpoint(frames, end, nowMillis);
   }
 
@@ -224,6 +236,8 @@ final class CheckpointWriter {
       names.add(FileNames.getSkippedDataFileName(number));
     }
     names.removeAll(previous.listDataFileNames());
+    // The WAL still refers to them.
+    names.removeIf(FileNames::isOpenSegmentName);
     for (String name : names) {
       disk.deleteFile(name);
     }
@@ -279,6 +293,9 @@ final class CheckpointWriter {
     Set<String> badSectorFileNames = new TreeSet<>();
     List<SkippedData.Batch> skippedBatches = new ArrayList<>();
     Set<PartitionId> partitionsWithSkippedBatches = new HashSet<>();
+    Set<String> copiedSegmentNames = WalFrame.listSegmentNames(frames);
+    int openSegmentCount = copiedSegmentNames.size();
+    var openSegments = new OpenSegmentUsage(walCache == null ? List.of() : frames);
     try (OpenFiles files = new OpenFiles(disk)) {
       FrameReader reader = new FrameReader(files, readBuffer, walCache);
       BatchMover.DamageHandler damageHandler =
@@ -292,8 +309,9 @@ final class CheckpointWriter {
           };
       for (var entry : logsByClass.entrySet()) {
         Segment segment =
-            writeSegment(fileNumber++, entry.getValue(), frames, reader, damageHandler)
+            writeSegment(fileNumber++, entry.getValue(), openSegments, frames, reader, damageHandler)
                 .withRange(entry.getKey(), number, number);
+        copiedSegmentNames.remove(segment.getFileName());
         segmentSet.addSegment(segment);
         storedBytes += segment.indexFileOffset();
         writtenBytes += segment.getFileBytes();
@@ -308,6 +326,9 @@ final class CheckpointWriter {
       skippedSuffix
           .generations()
           .forEach(generation -> badSectorFileNames.add(FileNames.getFrameFileName(generation)));
+      if (!skippedSuffix.generations().isEmpty()) {
+        badSectorFileNames.addAll(previous.listUnlistedOpenSegments(disk));
+      }
     }
     if (!badSectorFileNames.isEmpty() || skippedSuffix != null) {
       new SkippedData(
@@ -360,11 +381,12 @@ final class CheckpointWriter {
             new CheckpointCost(storedBytes, writtenBytes, nowMillis - previous.runningMillis()),
             logResults,
             cutoffMillis,
-            drainObsoleteFileNames(),
+            drainObsoleteFileNames(copiedSegmentNames),
             IntStream.range(previous.walStart().generation(), walStart.generation())
                 .boxed()
                 .toList(),
-            badSectorFileNames);
+            badSectorFileNames,
+            openSegmentCount, copiedSegmentNames.size());
     previous = result.checkpoint();
     return result;
   }
@@ -402,8 +424,9 @@ final class CheckpointWriter {
     }
   }
 
-  private List<String> drainObsoleteFileNames() {
+  private List<String> drainObsoleteFileNames(Set<String> copiedSegmentNames) {
     List<String> names = new ArrayList<>(segmentSet.drainRemovedFileNames());
+    names.addAll(copiedSegmentNames);
     names.addAll(producerFiles.drainRemovedFileNames());
     if (!previous.tailFrames().isEmpty()) {
       names.add(FileNames.getFrameFileName(-previous.number()));
@@ -445,11 +468,18 @@ final class CheckpointWriter {
   private Segment writeSegment(
       int fileNumber,
       List<Map.Entry<PartitionId, LogState>> logs,
+      OpenSegmentUsage openSegments,
       List<WalFrame> frames,
       FrameReader reader,
       BatchMover.DamageHandler damageHandler)
       throws IOException {
-    try (SegmentWriter writer = new SegmentWriter(disk, fileNumber, indexIntervalBytes, window)) {
+    OpenSegmentUsage.Candidate open =
+        openSegments.selectSegment(logs.stream().map(Map.Entry::getValue).toList());
+    try (SegmentWriter writer =
+        open == null
+            ? new SegmentWriter(disk, fileNumber, indexIntervalBytes, window)
+            : new SegmentWriter(
+                disk, open.fileNumber(), indexIntervalBytes, window, open.endFileOffset())) {
       writer.limitDiskUsage(minFreeBytes);
       if (frames.stream().mapToLong(WalFrame::getDiskBytes).sum() >= minOverlapBytes) {
         if (spareWindow == null) {

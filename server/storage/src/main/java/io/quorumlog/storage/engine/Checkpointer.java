@@ -1,5 +1,9 @@
 package io.quorumlog.storage.engine;
 
+import java.util.Collections;
+import io.quorumlog.storage.state.LogState;
+import java.util.ArrayDeque;
+import java.util.Map;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -49,6 +53,12 @@ final class Checkpointer {
     /** Appends the high watermarks that no WAL entry records yet. */
     void appendHighWatermarks(Runnable onComplete);
 
+    /** Returns the current state of a log, or null if it has been deleted. */
+    @Nullable LogState findState(PartitionId partitionId);
+
+    /** Returns whether obsolete segments may wait to be overwritten, instead of being deleted. */
+    boolean mayReuseSegments();
+
     /** Stops referring to the files that {@code result} makes obsolete. */
     void applyCheckpoint(CheckpointWriter.Result result, Runnable onComplete);
 
@@ -79,6 +89,12 @@ final class Checkpointer {
    */
   private static final int MIN_WAL_TO_CHECKPOINT_RATIO = 16;
 
+  /** How long a checkpoint waits for the commit of batches that it would otherwise copy. */
+  private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Retention frees segments in bursts, by default at this interval. */
+  private static final long SPARE_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final int URGENT_SIZE_FACTOR = 4;
   private static final int LAGGING_SIZE_FACTOR = 10;
   private static final int BACKPRESSURE_SIZE_FACTOR = 16;
@@ -98,6 +114,8 @@ final class Checkpointer {
     IDLE,
     APPENDING_HIGH_WATERMARKS,
     AWAITING_SYNC,
+    /** The checkpoint's position is fixed, but open segments below it have uncommitted batches. */
+    AWAITING_COMMITS,
     WRITING,
     /** A checkpoint has failed, and the worker has discarded its state. */
     AWAITING_RETRY,
@@ -128,6 +146,11 @@ final class Checkpointer {
   private long nextDelayNanos;
 
   private long awaitedPosition;
+  private @Nullable PendingCheckpoint pending;
+
+  /** The time of each recent open segment for which no obsolete file has been kept. */
+  private final ArrayDeque<Long> segmentCloseNanos = new ArrayDeque<>();
+
   private long lastStartNanos;
   private long lastCheckpointFileBytes;
   private WalCursor lastWalStart;
@@ -346,12 +369,13 @@ final class Checkpointer {
     if (phase == Phase.AWAITING_SNAPSHOT && wal.finishFrame()) {
       phase = Phase.AWAITING_SYNC;
       awaitedPosition = wal.getAppendedPosition();
+      wal.closeSegments();
       snapshot = listener.copyState();
       hasCleanerChanges = true;
     }
     WalCursor end = wal.getSyncedCursor();
     if (phase == Phase.AWAITING_SYNC && end.position() >= awaitedPosition) {
-      phase = end.equals(lastWalStart) && !hasCleanerChanges ? Phase.IDLE : Phase.WRITING;
+      phase = end.equals(lastWalStart) && !hasCleanerChanges ? Phase.IDLE : Phase.AWAITING_COMMITS;
       if (phase == Phase.IDLE) {
         producerGrowth.finishCheckpoint();
         batchGrowth.finishCheckpoint();
@@ -359,15 +383,19 @@ final class Checkpointer {
       } else {
         lastStartNanos = loop.getNanos();
         lastWalStart = end;
-        hasCleanerChanges = false;
-        long nowMillis = clock.getMillis();
-        List<Consumer<Boolean>> callbacks = List.copyOf(nextCheckpointCallbacks);
-        nextCheckpointCallbacks.clear();
-        worker.submit(
-            planCheckpoint(end, nowMillis),
-            result -> applyCheckpoint(result, callbacks),
-            error -> handleFailure(error, callbacks));
+        pending =
+            new PendingCheckpoint(
+                end,
+                wal.drainFramesWithHeaders(),
+                snapshot == null ? wal.getClosedPartitionIds() : Set.of(),
+                listener::findState);
+        if (!wal.getClosedPartitionIds().isEmpty()) {
+          loop.schedule(COMMIT_TIMEOUT_NANOS, this::startIfDue);
+        }
       }
+    }
+    if (phase == Phase.AWAITING_COMMITS) {
+      writeIfCommitted(Objects.requireNonNull(pending));
     }
     if (end.position() > lastWalStart.position()) {
       scheduleCheckpoint();
@@ -390,8 +418,28 @@ final class Checkpointer {
         runtime::halt);
   }
 
-  private Worker.Task<CheckpointWriter.Result> planCheckpoint(WalCursor end, long nowMillis) {
-    List<SyncedFrame> knownFrames = wal.drainFramesWithHeaders();
+  private void writeIfCommitted(PendingCheckpoint checkpoint) {
+    if (!checkpoint.areBatchesCommitted()
+        && loop.getNanos() - lastStartNanos < COMMIT_TIMEOUT_NANOS
+        && !isLagging()) {
+      return;
+    }
+    phase = Phase.WRITING;
+    pending = null;
+    hasCleanerChanges = false;
+    List<Consumer<Boolean>> callbacks = List.copyOf(nextCheckpointCallbacks);
+    nextCheckpointCallbacks.clear();
+    worker.submit(
+        planCheckpoint(checkpoint, clock.getMillis()),
+        result -> applyCheckpoint(result, callbacks),
+        error -> handleFailure(error, callbacks));
+  }
+
+  private Worker.Task<CheckpointWriter.Result> planCheckpoint(
+      PendingCheckpoint checkpoint, long nowMillis) {
+    WalCursor end = checkpoint.getEnd();
+    List<SyncedFrame> knownFrames = checkpoint.getKnownFrames();
+    Map<PartitionId, Long> committedOffsets = checkpoint.collectCommittedOffsets();
     StoreState state = snapshot;
     List<WalFrame> frames = state == null ? List.of() : wal.copyFrames();
     snapshot = null;
@@ -399,12 +447,12 @@ final class Checkpointer {
     WalBuffer.Snapshot walCache = wal.getBuffer().createSnapshot();
     return () -> {
       CheckpointWriter current = getWriter();
-      current.setWalCache(walCache);
+      current.attachWal(walCache);
       current.getState().retentionSource = source;
       CheckpointWriter.Result result;
       try {
         if (state == null) {
-          result = current.advanceTo(end, knownFrames, nowMillis);
+          result = current.advanceTo(end, knownFrames, committedOffsets, nowMillis);
         } else {
           current.replaceState(state);
           result = current.writeCheckpoint(frames, end, nowMillis);
@@ -484,6 +532,7 @@ final class Checkpointer {
     if (phase != Phase.CLOSED) {
       phase = Phase.AWAITING_SYNC;
       awaitedPosition = wal.getAppendedPosition();
+      wal.closeSegments();
       wal.requestSync();
       startIfDue();
     }
@@ -559,6 +608,12 @@ final class Checkpointer {
       return;
     }
     runtime.countEvent("storage.checkpoint_written");
+    for (int index = 0; index < result.openSegmentCount(); index++) {
+      runtime.countEvent(
+          index < result.copiedSegmentCount()
+              ? "storage.open_segment_copied"
+              : "storage.open_segment_completed");
+    }
     failureCount = 0;
     isDiskFullLogged = false;
     lastCheckpointFileBytes = result.checkpointFileBytes();
@@ -594,6 +649,7 @@ final class Checkpointer {
 
   private void retireFiles(CheckpointWriter.Result result, List<String> obsoleteNames) {
     List<String> names = new ArrayList<>(obsoleteNames);
+    names.removeAll(recycleSegments(result, obsoleteNames));
     List<Integer> reusableGenerations = new ArrayList<>();
     for (int generation : result.obsoleteGenerations()) {
       String name = FileNames.getFrameFileName(generation);
@@ -606,6 +662,26 @@ final class Checkpointer {
     wal.recycleFiles(
         reusableGenerations,
         surplusNames -> deleteFiles(Stream.concat(surplusNames.stream(), names.stream()).toList()));
+  }
+
+  /** Returns those of {@code obsoleteNames} that open segments will probably reuse soon. */
+  private List<String> recycleSegments(CheckpointWriter.Result result, List<String> obsoleteNames) {
+    long nowNanos = loop.getNanos();
+    // Under light load reuse gains nothing, and deleted records should not linger.
+    if (result.cost().storedBytes() >= checkpointBytes) {
+      segmentCloseNanos.addAll(Collections.nCopies(result.openSegmentCount(), nowNanos));
+    }
+    segmentCloseNanos.removeIf(closeNanos -> nowNanos - closeNanos > SPARE_SEGMENT_NANOS);
+    List<String> names =
+        obsoleteNames.stream()
+            .filter(name -> FileNames.isOpenSegmentName(name) && !badSectorFileNames.contains(name))
+            .limit(listener.mayReuseSegments() ? segmentCloseNanos.size() : 0)
+            .toList();
+    if (!names.isEmpty()) {
+      names.forEach(_ -> segmentCloseNanos.remove());
+      wal.recycleSegments(names, SPARE_SEGMENT_NANOS, this::deleteFiles);
+    }
+    return names;
   }
 
   private void deleteFiles(List<String> names) {

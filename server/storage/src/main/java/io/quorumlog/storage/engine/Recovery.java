@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.wal.OpenSegments;
+import java.util.Collection;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -62,6 +64,7 @@ final class Recovery {
       List<WalFrame> frames,
       WalCursor end,
       WalFileWriter fileWriter,
+      OpenSegments openSegments,
       long recoveredPosition,
       Set<String> badSectorFileNames,
       int maxFileNumber) {}
@@ -136,7 +139,7 @@ final class Recovery {
       }
       scanner.syncReplayedFrames();
       end = scanner.getCursor();
-      hasNewDamage |= markUnreadableLogs(checkpoint, state, files);
+      hasNewDamage |= markUnreadableLogs(checkpoint, state, frames, files);
     }
     if (hasNewDamage) {
       end = startNewWal(disk, end);
@@ -157,9 +160,14 @@ final class Recovery {
       frames = checkpoint.tailFrames();
     }
     retainedNames.addAll(listFilesWithSkippedData(checkpoint));
-    Set<String> badSectorFileNames = retainObsoleteFiles(retainedNames, checkpoint);
+    Set<String> liveNames = checkpoint.listDataFileNames();
+    liveNames.addAll(WalFrame.listSegmentNames(frames));
+    int firstOpenNumber =
+        FileNames.findFreeOpenSegmentNumber(
+            Stream.of(disk.listFiles(), liveNames, retainedNames).flatMap(Collection::stream));
+    Set<String> badSectorFileNames = retainObsoleteFiles(retainedNames, checkpoint, liveNames);
     WalFileWriter fileWriter = new WalFileWriter(disk, settings, end, buffer);
-    deleteObsoleteFiles(checkpoint, fileWriter, hasNewDamage);
+    deleteObsoleteFiles(checkpoint, liveNames, fileWriter, hasNewDamage);
     return new Result(
         disk,
         checkpoint,
@@ -167,6 +175,7 @@ final class Recovery {
         frames,
         end,
         fileWriter,
+        new OpenSegments(disk, settings, firstOpenNumber),
         Math.min(maxRecoveredPosition, end.position()),
         badSectorFileNames,
         FileNames.findMaxFileNumber(disk));
@@ -186,18 +195,22 @@ final class Recovery {
       disk.listFiles().stream()
           .filter(name -> name.startsWith(FileNames.TAIL_PREFIX) && name.compareTo(liveName) < 0)
           .forEach(names::add);
+      names.addAll(checkpoint.listUnlistedOpenSegments(disk));
     }
     return names;
   }
 
   /** Renames the obsolete files among {@code names}, and returns those that are still in use. */
-  private Set<String> retainObsoleteFiles(Set<String> names, Checkpoint checkpoint)
+  private Set<String> retainObsoleteFiles(Set<String> names, Checkpoint checkpoint, Set<String> liveDataNames)
       throws IOException {
     // A checkpoint reads no WAL file after that of its walStart, and replaces the tail file.
     String liveName = FileNames.getFrameFileName(checkpoint.walStart().generation());
-    Set<String> liveNames = names.remove(liveName) ? Set.of(liveName) : Set.of();
+    Set<String> liveNames = new TreeSet<>();
     for (String name : names) {
-      if (disk.containsFile(name)) {
+      if (name.equals(liveName)
+          || (FileNames.isOpenSegmentName(name) && liveDataNames.contains(name))) {
+        liveNames.add(name);
+      } else if (disk.containsFile(name)) {
         UnreadableFiles.retainFile(disk, name);
       }
     }
@@ -235,10 +248,10 @@ final class Recovery {
   }
 
   /**
-   * Checks the segments' sizes and the tail file's contents, and returns whether a log was newly
+   * Checks the segments' sizes and the batches in the tail file and in open segments, and returns whether a log was newly
    * marked.
    */
-  private boolean markUnreadableLogs(Checkpoint checkpoint, StoreState state, OpenFiles files)
+  private boolean markUnreadableLogs(Checkpoint checkpoint, StoreState state, List<WalFrame> frames, OpenFiles files)
       throws IOException {
     List<Segment> damagedSegments = new ArrayList<>();
     Set<String> fileNames = new HashSet<>(disk.listFiles());
@@ -253,6 +266,7 @@ final class Recovery {
       }
     }
     FrameReader reader = new FrameReader(files, buffer);
+    List<WalFrame> references = frames.stream().filter(WalFrame::isReference).toList();
     boolean hasMarkedLog = false;
     for (Map.Entry<PartitionId, LogState> entry : state.logs.entrySet()) {
       LogState log = entry.getValue();
@@ -260,6 +274,7 @@ final class Recovery {
       UnreadableRanges previousRanges = log.unreadable;
       markExtents(entry.getKey(), log, damagedSegments);
       markTail(entry.getKey(), log, checkpoint, reader);
+      markReferences(entry.getKey(), log, references, reader);
       if (!wasMarked && log.hasUnreadableRange()) {
         runtime.countEvent("storage.unreadable_range_found");
       }
@@ -315,12 +330,27 @@ final class Recovery {
     }
   }
 
+  private static void markReferences(
+      PartitionId partitionId, LogState log, List<WalFrame> references, FrameReader reader)
+      throws IOException {
+    for (int index = 0; index < log.tail.getBatchCount() && !log.hasUnreadableRange(); index++) {
+      WalFrame reference = WalFrame.findFrame(references, log.tail.getPosition(index));
+      try {
+        if (reference != null) {
+          reader.checkReference(reference);
+        }
+      } catch (DamagedDataException e) {
+        log.markUnreadable(partitionId, log.tail.getEndOffset(index) - 1, e);
+      }
+    }
+  }
+
   /**
    * Deletes what a crash left behind. Old WAL files are reused, unless they may hold damaged
    * sectors.
    */
   private void deleteObsoleteFiles(
-      Checkpoint checkpoint, WalFileWriter fileWriter, boolean hasNewDamage) throws IOException {
+      Checkpoint checkpoint, Set<String> liveNames, WalFileWriter fileWriter, boolean hasNewDamage) throws IOException {
     List<Integer> oldGenerations =
         FileNames.listWalGenerations(disk).stream()
             .filter(generation -> generation < checkpoint.walStart().generation())
@@ -330,7 +360,6 @@ final class Recovery {
             hasNewDamage
                 ? oldGenerations.stream().map(FileNames::getFrameFileName).toList()
                 : fileWriter.recycleFiles(oldGenerations));
-    Set<String> liveNames = checkpoint.listDataFileNames();
     for (String name : disk.listFiles()) {
       if (Stream.of(FileNames.SEGMENT_PREFIX, FileNames.PRODUCERS_PREFIX, FileNames.TAIL_PREFIX)
               .anyMatch(name::startsWith)

@@ -304,9 +304,15 @@ final class SkippedDataRestore {
     }
     long nowMillis = recovered.checkpoint().runningMillis();
     List<WalFrame> suffixFrames = new ArrayList<>();
+    FrameReader reader = new FrameReader(files, buffer);
     try (var replay = new EntryReplay(state, nowMillis, _ -> false)) {
       new WalScanner(suffix.generations(), files, buffer, suffix.start())
           .replayFrames(replay, suffixFrames, Long.MAX_VALUE);
+      for (WalFrame frame : suffixFrames) {
+        if (frame.isReference()) {
+          reader.checkReference(frame);
+        }
+      }
     } catch (DamagedDataException e) {
       LOG.warn(
           "The skipped WAL entries after position={} are still unreadable: {}",
@@ -328,16 +334,21 @@ final class SkippedDataRestore {
     setLostTails(
         isUnchanged.and(Predicate.not(Set.copyOf(suffix.incompletePartitionIds())::contains)),
         false);
-    FrameReader reader = new FrameReader(files, buffer);
     ByteBuffer firstPiece = ByteBuffer.allocate(buffer.capacity());
-    try (var replay = new EntryReplay(state, nowMillis, isUnchanged)) {
-      for (WalFrame frame : suffixFrames) {
-        List<ByteBuffer> pieces =
-            reader.readPieces(frame, frame.position(), frame.getEndPosition(), firstPiece.clear());
-        FrameHeaders.extractFrom(pieces).applyEntries(replay, endPosition);
-        frames.add(output.addFrame(endPosition, pieces));
-        endPosition += frame.sizeBytes();
+    long shiftBytes = endPosition - suffix.start().position();
+    if (!suffixFrames.isEmpty()) {
+      var scanner = new WalScanner(suffix.generations(), files, buffer, suffix.start());
+      scanner.shiftPositions(shiftBytes);
+      try (var replay = new EntryReplay(state, nowMillis, isUnchanged)) {
+        scanner.replaySyncedFrames(
+            replay, new ArrayList<>(), suffixFrames.getLast().getEndPosition());
       }
+    }
+    for (WalFrame frame : suffixFrames) {
+      List<ByteBuffer> pieces =
+          reader.readPieces(frame, frame.position(), frame.getEndPosition(), firstPiece.clear());
+      frames.add(output.addFrame(frame.position() + shiftBytes, pieces));
+      endPosition = frame.getEndPosition() + shiftBytes;
     }
     boolean hasOtherLoss = suffix.hasOtherLoss() || hasLaterLoss;
     setLostTails(isUnchanged.and(id -> hasOtherLoss || possiblyResetIds.contains(id)), true);

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.state.LogState;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.PartitionId;
@@ -79,6 +80,7 @@ public final class WalLogStore implements LogStore {
   private boolean hasUnacknowledgedLoss;
   private int featureLevel;
   private boolean wasAcceptingCatchUp;
+  private boolean hasReportedDamage;
   private long totalSegmentBytes;
 
   /** The {@link RunningClock} at the first append after the last sync, or 0 until then. */
@@ -101,6 +103,7 @@ public final class WalLogStore implements LogStore {
             loop,
             settings,
             recovered.fileWriter(),
+            recovered.openSegments(),
             recovered.frames(),
             recovered.end(),
             this::handleSync);
@@ -150,6 +153,7 @@ public final class WalLogStore implements LogStore {
     this.scrubber = new Scrubber(loop, settings, recovered.disk(), checkpointer, coldReader, logs);
     this.hasUnacknowledgedLoss = recovered.state().hasUnacknowledgedLoss;
     this.featureLevel = recovered.state().featureLevel;
+    enableBypassIfSupported();
     this.recoveredPosition = recovered.recoveredPosition();
     this.hasLostSyncedData =
         hasUnacknowledgedLoss
@@ -239,6 +243,7 @@ public final class WalLogStore implements LogStore {
     if (level > featureLevel) {
       featureLevel = level;
       wal.appendEntry(WalEntry.Type.FEATURE_LEVEL, WalEntry.NO_PARTITION, level);
+      enableBypassIfSupported();
       wal.requestSync();
     }
   }
@@ -246,6 +251,7 @@ public final class WalLogStore implements LogStore {
   @Override
   public void setRetentionSource(RetentionSource source) {
     checkpointer.setRetentionSource(source);
+    wal.setRetentionSource(source);
   }
 
   @Override
@@ -439,8 +445,15 @@ public final class WalLogStore implements LogStore {
    */
   void reportDamage(PartitionId partitionId) {
     runtime.countEvent("storage.unreadable_range_found");
+    hasReportedDamage = true;
     wal.requestSync();
     loop.execute(() -> damageListeners.forEach(listener -> listener.accept(partitionId)));
+  }
+
+  private void enableBypassIfSupported() {
+    if (featureLevel >= FeatureLevels.OPEN_SEGMENTS) {
+      wal.enableBypass();
+    }
   }
 
   private void handleSync() {
@@ -501,6 +514,18 @@ public final class WalLogStore implements LogStore {
             return 0;
           },
           onComplete);
+    }
+
+    @Override
+    public @Nullable LogState findState(PartitionId partitionId) {
+      WalPartitionLog log = logs.get(partitionId);
+      return log == null ? null : log.getState();
+    }
+
+    @Override
+    public boolean mayReuseSegments() {
+      // A segment that becomes obsolete after a repair may have bad sectors.
+      return !hasLostSyncedData && !hasReportedDamage && !diskSpace.isNearlyFull();
     }
 
     @Override

@@ -553,6 +553,10 @@ final class WalPartitionLog implements PartitionLog {
     wal.appendPayload(type, partitionId, payload);
   }
 
+  LogState getState() {
+    return state;
+  }
+
   PartitionProducers getProducers() {
     return producers;
   }

@@ -14,6 +14,9 @@ public final class FileNames {
   public static final String PRODUCERS_PREFIX = "producers-";
   public static final String SKIPPED_DATA_PREFIX = "skipped-";
 
+  /** Segments that started as open ones are numbered from here, apart from all other files. */
+  public static final int FIRST_OPEN_SEGMENT_NUMBER = 1 << 30;
+
   private FileNames() {}
 
   /** Returns the file that holds the frames of {@code generation}: see {@code WalFrame}. */
@@ -43,11 +46,27 @@ public final class FileNames {
     return listNumbers(disk, SKIPPED_DATA_PREFIX);
   }
 
-  /** Returns the highest number of a segment or a producer file in {@code disk}, or 0. */
+  /** Returns whether {@code name} is that of a segment which is open, or has started so. */
+  public static boolean isOpenSegmentName(String name) {
+    return name.startsWith(SEGMENT_PREFIX)
+        && name.compareTo(getSegmentFileName(FIRST_OPEN_SEGMENT_NUMBER)) >= 0;
+  }
+
+  /** Returns a number for an open segment that is above those in {@code names}. */
+  public static int findFreeOpenSegmentNumber(Stream<String> names) {
+    return names
+        .map(name -> name.replaceFirst("^" + UnreadableFiles.PREFIX, ""))
+        .filter(name -> isOpenSegmentName(name) && name.matches(SEGMENT_PREFIX + "[0-9]{10}"))
+        .map(name -> Integer.parseInt(name.substring(SEGMENT_PREFIX.length())) + 1)
+        .reduce(FIRST_OPEN_SEGMENT_NUMBER, Math::max);
+  }
+
+  /** Returns the highest number of a producer file or of a segment that was never open, or 0. */
   public static int findMaxFileNumber(Disk disk) throws IOException {
     return Stream.concat(
             listNumbers(disk, SEGMENT_PREFIX).stream(),
             listNumbers(disk, PRODUCERS_PREFIX).stream())
+        .filter(number -> number < FIRST_OPEN_SEGMENT_NUMBER)
         .reduce(0, Math::max);
   }
 

@@ -185,8 +185,10 @@ public final class OpenFiles implements Closeable {
     if (filesByName.size() == maxFileCount) {
       filesByName.pollFirstEntry().getValue().close();
     }
+    // The kernel's read-ahead could cache pages of an open segment while they are being written.
+    boolean bypassesCache = isUncached || FileNames.isOpenSegmentName(name);
     filesByName.put(
-        name, isUncached ? disk.openUncachedFile(storedName) : disk.openFile(storedName));
+        name, bypassesCache ? disk.openUncachedFile(storedName) : disk.openFile(storedName));
   }
 
   public void closeFile(String name) throws IOException {

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.segment;
 
+import io.quorumlog.storage.file.FileNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -270,11 +271,32 @@ public final class SegmentReader implements Closeable {
     if (first.sizeBytes() >= maxBytes) {
       return 0;
     }
+    if (segment.fileNumber() >= FileNames.FIRST_OPEN_SEGMENT_NUMBER) {
+      return findAdjacentEnd(segment, first, first.fileOffset() + maxBytes);
+    }
     int endIndex = findBlock(segment, first.partitionId(), Long.MAX_VALUE);
     SegmentBlock last = endIndex == 0 ? null : readEntryIfIntact(segment, endIndex - 1);
     return last == null
         ? 0
         : Math.min(last.fileOffset() + last.sizeBytes(), first.fileOffset() + maxBytes);
+  }
+
+  /** In a segment that was open, other partitions' blocks lie between those of one partition. */
+  private long findAdjacentEnd(Segment segment, SegmentBlock first, long maxOffset)
+      throws IOException {
+    long endOffset = first.fileOffset() + first.sizeBytes();
+    for (int index = findBlock(segment, first.partitionId(), first.endOffset());
+        index < segment.blockCount() && endOffset < maxOffset;
+        index++) {
+      SegmentBlock next = readEntryIfIntact(segment, index);
+      if (next == null
+          || next.fileOffset() != endOffset
+          || !next.partitionId().equals(first.partitionId())) {
+        break;
+      }
+      endOffset += next.sizeBytes();
+    }
+    return Math.min(endOffset, maxOffset);
   }
 
   Order compareSegment(Segment segment, PartitionId partitionId, long offset) throws IOException {

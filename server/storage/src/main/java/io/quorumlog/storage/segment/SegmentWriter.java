@@ -31,6 +31,7 @@ public final class SegmentWriter implements Closeable {
   private final DiskFile file;
   private final int checkpointNumber;
   private final int blockBytes;
+  private final boolean wasOpen;
   private final List<SegmentBlock> blocks = new ArrayList<>();
   private final CRC32C blockChecksum = new CRC32C();
 
@@ -60,12 +61,34 @@ public final class SegmentWriter implements Closeable {
 
   public SegmentWriter(Disk disk, int checkpointNumber, int blockBytes, ByteBuffer window)
       throws IOException {
+    this(disk, checkpointNumber, blockBytes, window, 0);
+  }
+
+  /** Continues an open segment, on the page after its first {@code keptBytes}. */
+  public SegmentWriter(
+      Disk disk, int checkpointNumber, int blockBytes, ByteBuffer window, long keptBytes)
+      throws IOException {
     this.disk = disk;
     this.window = window;
     this.file = disk.openUncachedFile(FileNames.getSegmentFileName(checkpointNumber));
     this.checkpointNumber = checkpointNumber;
     this.blockBytes = blockBytes;
-    file.truncate(0);
+    this.wasOpen = keptBytes > 0;
+    this.writtenBytes =
+        Math.ceilDiv(keptBytes, Disk.UNCACHED_ALIGNMENT_BYTES) * Disk.UNCACHED_ALIGNMENT_BYTES;
+    this.blockFileOffset = writtenBytes;
+    if (!wasOpen) {
+      file.truncate(0);
+    }
+  }
+
+  public int getFileNumber() {
+    return checkpointNumber;
+  }
+
+  /** Indexes a block among the kept bytes. */
+  public void indexKeptBlock(SegmentBlock block) {
+    blocks.add(block);
   }
 
   /**
@@ -156,8 +179,9 @@ public final class SegmentWriter implements Closeable {
   /** Writes the index and syncs the file, but not its directory. */
   public Segment finishSegment() throws IOException {
     finishBlock();
-    // The sort is stable, so each partition's blocks stay in offset order.
-    blocks.sort(Comparator.comparing(SegmentBlock::partitionId));
+    // The sort is stable, and only kept blocks are indexed out of their offset order.
+    Comparator<SegmentBlock> order = Comparator.comparing(SegmentBlock::partitionId);
+    blocks.sort(wasOpen ? order.thenComparingLong(SegmentBlock::endOffset) : order);
     ByteBuffer index = ByteBuffer.allocate(blocks.size() * SegmentBlock.ENCODED_BYTES);
     for (int blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
       blocks
@@ -169,6 +193,10 @@ public final class SegmentWriter implements Closeable {
     writeBytes(ByteBuffer.allocate(Math.floorMod(-bufferedBytes, Disk.UNCACHED_ALIGNMENT_BYTES)));
     commitFreeSpace(0);
     writeWaiter.run();
+    if (wasOpen) {
+      // A reused file has old batches after that.
+      file.truncate(writtenBytes);
+    }
     file.sync();
     return new Segment(
         checkpointNumber,

@@ -41,6 +41,11 @@ public final class SegmentClasses {
     return segmentClass % 2 == 1;
   }
 
+  /** Returns the class that {@link #selectClass} usually gives a log with much data. */
+  public static int getDenseClass(@Nullable Retention retention) {
+    return retention == null ? UNCLASSIFIED : 2 * classifyLifetime(retention);
+  }
+
   /**
    * Returns the class for the next {@code sizeBytes} of {@code log}, and counts them toward a
    * change of its density.

@@ -43,11 +43,6 @@ public final class FrameHeaders {
     return headers;
   }
 
-  /** Extracts the headers from all bytes of a frame. */
-  public static FrameHeaders extractFrom(List<ByteBuffer> sources) {
-    return extractFrom(sources, INITIAL_CAPACITY_BYTES);
-  }
-
   void clear() {
     sizeBytes = 0;
     entryIndex = 0;
@@ -77,6 +72,12 @@ public final class FrameHeaders {
         completeHeader();
       }
     }
+  }
+
+  /** Consumes an entry of which {@code source} has only the headers. */
+  void addReference(ByteBuffer source, int sourceIndex) {
+    addBytes(source, sourceIndex, BatchReference.HEADERS_BYTES);
+    bytesToSkip = 0;
   }
 
   /** Applies the entries of the complete frame that starts at {@code framePosition}. */

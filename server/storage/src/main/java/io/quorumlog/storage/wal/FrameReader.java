@@ -23,6 +23,7 @@ public final class FrameReader {
   private final OpenFiles files;
   private final ByteBuffer buffer;
   private final WalSector sectors;
+  private final ReferenceReader references;
 
   private int bufferGeneration;
   private String bufferFileName = "";
@@ -39,10 +40,12 @@ public final class FrameReader {
     this.files = files;
     this.buffer = buffer;
     this.sectors = new WalSector(buffer);
+    this.references = new ReferenceReader(files);
   }
 
   /**
-   * Copies {@code sizeBytes} from the WAL position {@code position} to {@code target}.
+   * Copies {@code sizeBytes} from the WAL position {@code position} to {@code target}. The batch of
+   * a reference must be read from its start to its end, and only the last call verifies it.
    *
    * @param frame holds the range, or is null if a checkpoint could not copy the range
    * @param readAheadPosition the end of the range in {@code frame} that later calls will ask for
@@ -62,6 +65,13 @@ public final class FrameReader {
     if (cache != null
         && sizeBytes >= MIN_CACHED_RANGE_BYTES
         && cache.tryCopyBytes(position, sizeBytes, target, targetIndex)) {
+      if (frame.isReference() && sizeBytes < frame.sizeBytes()) {
+        references.checkPiece(frame, position, target.slice(targetIndex, sizeBytes));
+      }
+      return;
+    }
+    if (frame.isReference()) {
+      references.readPiece(frame, position, target.slice(targetIndex, sizeBytes));
       return;
     }
     long endPosition = position + sizeBytes;
@@ -119,6 +129,20 @@ public final class FrameReader {
       position += pieceBytes;
     }
     return pieces;
+  }
+
+  /** Reads and verifies the batch of {@code reference}, through the buffer. */
+  public void checkReference(WalFrame reference) throws IOException {
+    bufferedBytes = 0;
+    long endPosition = reference.getEndPosition();
+    for (long position = reference.position();
+        position < endPosition;
+        position += buffer.capacity()) {
+      references.readPiece(
+          reference,
+          position,
+          buffer.slice(0, (int) Math.min(buffer.capacity(), endPosition - position)));
+    }
   }
 
   private int loadSector(int generation, long fileOffset, long endFileOffset) throws IOException {

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.wal;
 
+import java.util.ArrayList;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import java.io.IOException;
@@ -38,32 +39,103 @@ public final class FrameWriter {
    * {@code position}.
    */
   public WalFrame addFrame(long position, List<ByteBuffer> sources) throws IOException {
-    long sizeBytes = 0;
-    for (ByteBuffer source : sources) {
-      sizeBytes += source.remaining();
-    }
-    WalFrame frame =
-        new WalFrame(generation, bufferFileOffset + bufferedBytes, position, sizeBytes);
-    int sourceIndex = 0;
-    for (long writtenBytes = 0; writtenBytes < sizeBytes; writtenBytes += WalSector.PAYLOAD_BYTES) {
-      int sectorIndex = allocateSector();
-      int payloadBytes = (int) Math.min(WalSector.PAYLOAD_BYTES, sizeBytes - writtenBytes);
-      for (int copiedBytes = 0; copiedBytes < payloadBytes; ) {
-        ByteBuffer source = sources.get(sourceIndex);
-        int length = Math.min(payloadBytes - copiedBytes, source.remaining());
-        buffer.put(
-            sectorIndex + WalSector.HEADER_BYTES + copiedBytes, source, source.position(), length);
-        copiedBytes += length;
-        if (!source.position(source.position() + length).hasRemaining()) {
-          sourceIndex++;
-        }
+    return addFrame(new FrameBytes(position, sources), List.of()).getFirst();
+  }
+
+  /** Adds a frame without the batches of the sorted {@code references}, and returns its parts. */
+  List<WalFrame> addFrame(FrameBytes frame, List<WalFrame> references) throws IOException {
+    List<WalFrame> parts = new ArrayList<>(references.size() + 1);
+    long position = frame.getPosition();
+    for (int index = 0; position < frame.getEndPosition(); ) {
+      long runEndPosition = findRunEnd(frame, references, index);
+      if (position < runEndPosition) {
+        parts.add(addRun(frame, position, runEndPosition));
+      } else {
+        List<WalFrame> adjacent = selectSectorReferences(references, index);
+        addReferences(frame, adjacent);
+        parts.addAll(adjacent);
+        index += adjacent.size();
       }
-      int flags =
-          (writtenBytes == 0 ? WalSector.FIRST_OF_FRAME : 0)
-              | (writtenBytes + payloadBytes == sizeBytes ? WalSector.LAST_OF_FRAME : 0);
-      sectors.writeHeader(sectorIndex, generation, position + writtenBytes, payloadBytes, flags);
+      position = parts.getLast().getEndPosition();
     }
-    return frame;
+    return parts;
+  }
+
+  /** Returns the file space of {@link #addFrame(FrameBytes, List)}, with the padding. */
+  static long computeDiskBytes(FrameBytes frame, List<WalFrame> references) {
+    long sizeBytes = 0;
+    long position = frame.getPosition();
+    for (int index = 0; index < references.size(); ) {
+      List<WalFrame> adjacent = selectSectorReferences(references, index);
+      sizeBytes +=
+          WalSector.getEncodedBytes(findRunEnd(frame, references, index) - position)
+              + WalSector.SIZE_BYTES;
+      position = adjacent.getLast().getEndPosition();
+      index += adjacent.size();
+    }
+    return WalSector.roundUpToPage(
+        sizeBytes + WalSector.getEncodedBytes(frame.getEndPosition() - position));
+  }
+
+  private static long findRunEnd(FrameBytes frame, List<WalFrame> references, int nextIndex) {
+    return nextIndex < references.size()
+        ? BatchReference.getEntryPosition(references.get(nextIndex))
+        : frame.getEndPosition();
+  }
+
+  /** Returns the references from {@code firstIndex} that share a sector. */
+  private static List<WalFrame> selectSectorReferences(List<WalFrame> references, int firstIndex) {
+    int endIndex = firstIndex + 1;
+    while (endIndex < Math.min(references.size(), firstIndex + BatchReference.MAX_COUNT_PER_SECTOR)
+        && BatchReference.getEntryPosition(references.get(endIndex))
+            == references.get(endIndex - 1).getEndPosition()) {
+      endIndex++;
+    }
+    return references.subList(firstIndex, endIndex);
+  }
+
+  private WalFrame addRun(FrameBytes frame, long startPosition, long endPosition)
+      throws IOException {
+    var run =
+        new WalFrame(
+            generation, bufferFileOffset + bufferedBytes, startPosition, endPosition - startPosition);
+    for (long position = startPosition;
+        position < endPosition;
+        position += WalSector.PAYLOAD_BYTES) {
+      int sectorIndex = allocateSector();
+      int payloadBytes = (int) Math.min(WalSector.PAYLOAD_BYTES, endPosition - position);
+      frame.copyBytes(position, payloadBytes, buffer, sectorIndex + WalSector.HEADER_BYTES);
+      sectors.writeHeader(
+          sectorIndex,
+          generation,
+          position,
+          payloadBytes,
+          getBoundaryFlags(frame, position, position + payloadBytes));
+    }
+    return run;
+  }
+
+  private void addReferences(FrameBytes frame, List<WalFrame> references) throws IOException {
+    int sectorIndex = allocateSector();
+    int payloadBytes = 0;
+    for (WalFrame reference : references) {
+      BatchReference.encode(
+          reference, frame, buffer, sectorIndex + WalSector.HEADER_BYTES + payloadBytes);
+      payloadBytes += BatchReference.ENCODED_BYTES;
+    }
+    long position = BatchReference.getEntryPosition(references.getFirst());
+    sectors.writeHeader(
+        sectorIndex,
+        generation,
+        position,
+        payloadBytes,
+        WalSector.REFERENCES
+            | getBoundaryFlags(frame, position, references.getLast().getEndPosition()));
+  }
+
+  private static int getBoundaryFlags(FrameBytes frame, long startPosition, long endPosition) {
+    return (startPosition == frame.getPosition() ? WalSector.FIRST_OF_FRAME : 0)
+        | (endPosition == frame.getEndPosition() ? WalSector.LAST_OF_FRAME : 0);
   }
 
   void addSeal(long position) throws IOException {

@@ -66,22 +66,23 @@ public final class WalFileWriter implements Closeable {
   }
 
   /**
-   * Writes and syncs one frame with the remaining bytes of {@code sources}. After a {@link
+   * Writes and syncs one frame, without the batches of {@code references}. After a {@link
    * DiskFullException}, only the same bytes may be written next, because some of their sectors may
    * be in the file.
    */
-  public WalFrame writeFrame(List<ByteBuffer> sources, long sizeBytes) throws IOException {
+  public SyncedFrame writeFrame(FrameBytes frame, List<WalFrame> references, @Nullable FrameHeaders headers) throws IOException {
     if (frameWriter == null || cursor.fileOffset() >= maxFileBytes) {
       frameWriter = startNextFile();
     }
-    long frameBytes = WalSector.roundUpToPage(WalSector.getEncodedBytes(sizeBytes));
+    long frameBytes = FrameWriter.computeDiskBytes(frame, references);
     allocateSpace(cursor.fileOffset() + frameBytes, frameBytes);
     frameWriter.rewindTo(cursor.fileOffset());
-    WalFrame frame =
-        frameWriter.addFrame(cursor.position(), sources.stream().map(ByteBuffer::slice).toList());
+    List<WalFrame> parts = frameWriter.addFrame(frame, references);
     frameWriter.syncFile();
-    cursor = frame.getEndCursor();
-    return frame;
+    cursor =
+        new WalCursor(
+            cursor.generation(), cursor.fileOffset() + frameBytes, frame.getEndPosition());
+    return new SyncedFrame(frame.getPosition(), cursor, parts, headers);
   }
 
   /**

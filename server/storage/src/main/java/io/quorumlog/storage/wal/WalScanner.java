@@ -1,5 +1,6 @@
 package io.quorumlog.storage.wal;
 
+import java.util.ArrayList;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
@@ -28,6 +29,7 @@ public final class WalScanner {
   private @Nullable WalCursor lastWriteStart;
 
   private long lastWriteBytes;
+  private long positionShift;
 
   /** Searches the files of {@code generations} for a write that follows an incomplete frame. */
   public WalScanner(
@@ -39,13 +41,18 @@ public final class WalScanner {
     this.cursor = start;
   }
 
+  /** Applies the entries as if their positions were {@code shiftBytes} higher. */
+  public void shiftPositions(long shiftBytes) {
+    positionShift = shiftBytes;
+  }
+
   /** Returns the end of the replayed frames. */
   public WalCursor getCursor() {
     return cursor;
   }
 
   /**
-   * Applies whole frames until {@code endPosition} or the end of the WAL, and adds them to {@code
+   * Applies whole frames until {@code endPosition} or the end of the WAL, and adds their parts to {@code
    * frames}.
    *
    * @throws DamagedDataException if synced frames may be unreadable; all earlier ones are applied
@@ -69,13 +76,13 @@ public final class WalScanner {
             WalSector.PAGE_BYTES, new WalCursor(cursor.generation() + 1, 0, cursor.position()));
         continue;
       }
-      WalFrame frame = readFrame();
+      SyncedFrame frame = readFrame();
       if (frame == null) {
         checkNoLaterWrite();
         return;
       }
-      frameHeaders.applyEntries(replay, frame.position());
-      frames.add(frame);
+      frameHeaders.applyEntries(replay, frame.position() + positionShift);
+      frames.addAll(frame.parts());
       skipFrame(frame);
     }
   }
@@ -91,8 +98,8 @@ public final class WalScanner {
   }
 
   /** Moves the cursor past {@code frame}, which is the next one. */
-  public void skipFrame(WalFrame frame) {
-    advanceCursor(WalSector.getEncodedBytes(frame.sizeBytes()), frame.getEndCursor());
+  public void skipFrame(SyncedFrame frame) {
+    advanceCursor(frame.end().fileOffset() - cursor.fileOffset(), frame.end());
   }
 
   /**
@@ -122,8 +129,10 @@ public final class WalScanner {
   }
 
   /** Returns the frame at the cursor, or null if one of its sectors was never written. */
-  private @Nullable WalFrame readFrame() throws IOException {
+  private @Nullable SyncedFrame readFrame() throws IOException {
     frameHeaders.clear();
+    List<WalFrame> parts = new ArrayList<>(1);
+    WalCursor runStart = cursor;
     long position = cursor.position();
     for (long fileOffset = cursor.fileOffset(); ; fileOffset += WalSector.SIZE_BYTES) {
       int sectorIndex = loadSector(cursor.generation(), fileOffset);
@@ -133,16 +142,39 @@ public final class WalScanner {
         }
         return null;
       }
+      int payloadIndex = sectorIndex + WalSector.HEADER_BYTES;
       int payloadBytes = sectors.getPayloadBytes(sectorIndex);
-      frameHeaders.addBytes(buffer, sectorIndex + WalSector.HEADER_BYTES, payloadBytes);
-      position += payloadBytes;
-      if (sectors.hasFlag(sectorIndex, WalSector.LAST_OF_FRAME)) {
-        return new WalFrame(
-            cursor.generation(),
-            cursor.fileOffset(),
-            cursor.position(),
-            position - cursor.position());
+      long endOffset = fileOffset + WalSector.SIZE_BYTES;
+      if (sectors.hasFlag(sectorIndex, WalSector.REFERENCES)) {
+        addRun(parts, runStart, position);
+        for (int index = payloadIndex;
+            index < payloadIndex + payloadBytes;
+            index += BatchReference.ENCODED_BYTES) {
+          frameHeaders.addReference(buffer, index);
+          parts.add(BatchReference.decode(buffer, index, position));
+          position = parts.getLast().getEndPosition();
+        }
+        runStart = new WalCursor(cursor.generation(), endOffset, position);
+      } else {
+        frameHeaders.addBytes(buffer, payloadIndex, payloadBytes);
+        position += payloadBytes;
       }
+      if (sectors.hasFlag(sectorIndex, WalSector.LAST_OF_FRAME)) {
+        addRun(parts, runStart, position);
+        var end = new WalCursor(cursor.generation(), WalSector.roundUpToPage(endOffset), position);
+        return new SyncedFrame(cursor.position(), end, parts, null);
+      }
+    }
+  }
+
+  private static void addRun(List<WalFrame> parts, WalCursor start, long endPosition) {
+    if (endPosition > start.position()) {
+      parts.add(
+          new WalFrame(
+              start.generation(),
+              start.fileOffset(),
+              start.position(),
+              endPosition - start.position()));
     }
   }
 

@@ -27,6 +27,9 @@ public final class WalSector {
   /** The file ends here, and the file of the next generation exists. */
   static final int SEAL = 4;
 
+  /** The payload is {@link BatchReference}s, which stand for whole entries. */
+  static final int REFERENCES = 8;
+
   private static final int GENERATION = 4;
   private static final int POSITION = 8;
   private static final int PAYLOAD_SIZE = 16;

@@ -1,5 +1,10 @@
 package io.quorumlog.storage.wal;
 
+import io.quorumlog.storage.RetentionSource;
+import io.quorumlog.storage.MarkerBatch;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.io.IOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -29,10 +34,21 @@ public final class WriteAheadLog {
 
   private static final long DISK_FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A smaller share of {@code log.wal.bypass.bytes} saves too little for its reference. */
+  private static final int MAX_BATCH_COUNT_PER_RUN = 8;
+
+  /** Replay needs the whole batch of a transaction marker. */
+  private static final int MIN_BYPASS_BATCH_BYTES = MarkerBatch.SIZE_BYTES + 1;
+
+  /** Batches in open segments count less toward a checkpoint, which does not copy them. */
+  private static final int REFERENCED_BYTES_DIVISOR = 2;
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Worker syncWorker;
   private final WalFileWriter fileWriter;
+  private final OpenSegments openSegments;
+  private final int minBypassBatchBytes;
   private final WalBuffer buffer;
   private final long maxUnsyncedBytes;
   private final Runnable onSynced;
@@ -45,6 +61,22 @@ public final class WriteAheadLog {
 
   /** The frames with headers that no checkpoint has taken yet. */
   private List<SyncedFrame> framesWithHeaders = new ArrayList<>();
+
+  private List<OpenSegments.Batch> nextFrameLargeBatches = new ArrayList<>();
+
+  /** The partitions of the large batches of all frames since the last {@link #closeSegments}. */
+  private Set<PartitionId> largeBatchPartitionIds = new LinkedHashSet<>();
+
+  private RetentionSource retentionSource = RetentionSource.UNKNOWN;
+
+  /** Frames from here on may have references. */
+  private long minBypassPosition = Long.MAX_VALUE;
+
+  /** The open segments are closed before a frame from here on is written. */
+  private long segmentEndPosition = Long.MAX_VALUE;
+
+  /** The partitions with large batches in the segments that were closed last. */
+  private Set<PartitionId> closedPartitionIds = Set.of();
 
   private long nextFrameHeaderBytes;
   private WalCursor syncedCursor;
@@ -68,6 +100,7 @@ public final class WriteAheadLog {
       EventLoop loop,
       Settings settings,
       WalFileWriter fileWriter,
+      OpenSegments openSegments,
       List<WalFrame> frames,
       WalCursor end,
       Runnable onSynced) {
@@ -75,6 +108,11 @@ public final class WriteAheadLog {
     this.loop = loop;
     this.syncWorker = loop.createWorker("wal-sync");
     this.fileWriter = fileWriter;
+    this.openSegments = openSegments;
+    this.minBypassBatchBytes =
+        Math.max(
+            MIN_BYPASS_BATCH_BYTES,
+            settings.get(StorageSettings.WAL_BYPASS_BYTES) / MAX_BATCH_COUNT_PER_RUN);
     this.syncedCursor = end;
     this.submittedPosition = end.position();
     int cacheBytes =
@@ -92,6 +130,18 @@ public final class WriteAheadLog {
     diskFullListener = listener;
   }
 
+  public void setRetentionSource(RetentionSource source) {
+    retentionSource = source;
+  }
+
+  /**
+   * Lets large batches go to open segments, in the frames that start after the last entry. A
+   * release without them then meets the entry of their feature level first.
+   */
+  public void enableBypass() {
+    minBypassPosition = Math.min(minBypassPosition, getAppendedPosition());
+  }
+
   /** Appends an entry without a payload. */
   public void appendEntry(WalEntry.Type type, PartitionId partitionId, long value) {
     appendHeader(type, partitionId, value, 0);
@@ -103,6 +153,9 @@ public final class WriteAheadLog {
     appendHeader(WalEntry.Type.BATCH, partitionId, highWatermark, sizeBytes);
     long position = buffer.getEndPosition();
     buffer.appendBytes(batches, batchIndex, sizeBytes);
+    if (sizeBytes >= minBypassBatchBytes && submittedPosition >= minBypassPosition) {
+      nextFrameLargeBatches.add(new OpenSegments.Batch(partitionId, position, sizeBytes));
+    }
     return position;
   }
 
@@ -161,6 +214,20 @@ public final class WriteAheadLog {
     return submittedPosition == getAppendedPosition();
   }
 
+  /**
+   * Ends the open segments with the frame that holds the last entry so far, at whose end a
+   * checkpoint will be taken.
+   */
+  public void closeSegments() {
+    segmentEndPosition = getAppendedPosition();
+    closeSegmentsIfDue();
+  }
+
+  /** Returns the partitions that may have batches in the segments that were closed last. */
+  public Set<PartitionId> getClosedPartitionIds() {
+    return closedPartitionIds;
+  }
+
   /** Returns the last checkpoint's tail frames and the frames synced since. */
   public List<WalFrame> copyFrames() {
     return List.copyOf(frames);
@@ -171,6 +238,7 @@ public final class WriteAheadLog {
     syncWorker.submit(
         () -> {
           fileWriter.deleteSpareFiles(keptCount);
+          openSegments.deleteSpareFiles();
           return true;
         },
         _ -> {},
@@ -189,7 +257,7 @@ public final class WriteAheadLog {
     frames.removeIf(frame -> frame.position() < start.position());
     diskBytesSinceCheckpoint = 0;
     for (WalFrame frame : frames) {
-      diskBytesSinceCheckpoint += frame.getDiskBytes();
+      countFrame(frame);
     }
     frames.addAll(0, tailFrames);
   }
@@ -200,6 +268,27 @@ public final class WriteAheadLog {
    */
   public void recycleFiles(List<Integer> generations, Consumer<List<String>> callback) {
     syncWorker.submit(() -> fileWriter.recycleFiles(generations), callback, runtime::halt);
+  }
+
+  /**
+   * Offers segments that nothing reads any more for reuse as open segments, and passes the names of
+   * those that are unused after {@code timeoutNanos} to {@code callback}.
+   */
+  public void recycleSegments(
+      List<String> names, long timeoutNanos, Consumer<List<String>> callback) {
+    syncWorker.computeResult(
+        () -> {
+          openSegments.addSpareFiles(names);
+          return true;
+        },
+        _ ->
+            loop.schedule(
+                timeoutNanos,
+                () -> {
+                  if (!isClosed) {
+                    syncWorker.computeResult(() -> openSegments.removeSpareFiles(names), callback);
+                  }
+                }));
   }
 
   /** Syncs all entries so far and closes the file. Later entries are never written. */
@@ -219,6 +308,7 @@ public final class WriteAheadLog {
     syncWorker.submit(
         () -> {
           fileWriter.close();
+          openSegments.closeSegments();
           return true;
         },
         _ -> onClosed.run(),
@@ -237,19 +327,40 @@ public final class WriteAheadLog {
       return;
     }
     syncStartNanos = loop.getNanos();
-    List<ByteBuffer> sources = buffer.sliceUnsyncedBytes();
-    long sizeBytes = getAppendedPosition() - syncedCursor.position();
-    long headerBytes = nextFrameHeaderBytes;
+    var frame = new FrameBytes(syncedCursor.position(), buffer.sliceUnsyncedBytes());
+    List<OpenSegments.Batch> largeBatches = List.of();
+    if (!nextFrameLargeBatches.isEmpty()) {
+      largeBatches = nextFrameLargeBatches;
+      nextFrameLargeBatches = new ArrayList<>();
+      largeBatches.forEach(batch -> largeBatchPartitionIds.add(batch.partitionId()));
+    }
+    var write = new FrameWrite(frame, nextFrameHeaderBytes, largeBatches, retentionSource);
     nextFrameHeaderBytes = 0;
     submittedPosition = getAppendedPosition();
-    submitFrame(
-        () -> {
-          FrameHeaders headers =
-              headerBytes * MIN_FRAME_TO_HEADERS_RATIO <= sizeBytes
-                  ? FrameHeaders.extractFrom(sources, (int) headerBytes)
-                  : null;
-          return new SyncedFrame(fileWriter.writeFrame(sources, sizeBytes), headers);
-        });
+    submitFrame(write::writeFrame);
+  }
+
+  private void closeSegmentsIfDue() {
+    if (syncedCursor.position() < segmentEndPosition) {
+      return;
+    }
+    segmentEndPosition = Long.MAX_VALUE;
+    closedPartitionIds = largeBatchPartitionIds;
+    largeBatchPartitionIds = new LinkedHashSet<>();
+    if (!closedPartitionIds.isEmpty()) {
+      syncWorker.submit(
+          () -> {
+            openSegments.closeSegments();
+            return true;
+          },
+          _ -> {},
+          runtime::halt);
+    }
+  }
+
+  private void countFrame(WalFrame frame) {
+    diskBytesSinceCheckpoint +=
+        frame.getDiskBytes() + (frame.isReference() ? frame.sizeBytes() / REFERENCED_BYTES_DIVISOR : 0);
   }
 
   private void submitFrame(Worker.Task<SyncedFrame> write) {
@@ -270,17 +381,53 @@ public final class WriteAheadLog {
   }
 
   private void completeSync(SyncedFrame synced) {
-    WalFrame frame = synced.frame();
     if (synced.headers() != null) {
       framesWithHeaders.add(synced);
     }
     lastSyncNanos = loop.getNanos() - syncStartNanos;
     syncStartNanos = 0;
-    syncedCursor = frame.getEndCursor();
-    diskBytesSinceCheckpoint += frame.getDiskBytes();
-    frames.add(frame);
-    buffer.markSynced(frame.getEndPosition());
+    syncedCursor = synced.end();
+    synced.parts().forEach(this::countFrame);
+    frames.addAll(synced.parts());
+    buffer.markSynced(syncedCursor.position());
+    closeSegmentsIfDue();
     startSyncIfRequested();
     onSynced.run();
+  }
+
+  /** The sync worker's part of a group commit, which is repeated while the disk is full. */
+  private final class FrameWrite {
+    private final FrameBytes frame;
+    private final long headerBytes;
+    private final List<OpenSegments.Batch> largeBatches;
+    private final RetentionSource source;
+
+    /** Kept, because a repeated frame must have the same sectors. */
+    private @Nullable List<WalFrame> references;
+
+    FrameWrite(
+        FrameBytes frame,
+        long headerBytes,
+        List<OpenSegments.Batch> largeBatches,
+        RetentionSource source) {
+      this.frame = frame;
+      this.headerBytes = headerBytes;
+      this.largeBatches = largeBatches;
+      this.source = source;
+    }
+
+    SyncedFrame writeFrame() throws IOException {
+      if (references == null) {
+        references =
+            largeBatches.isEmpty()
+                ? List.of()
+                : openSegments.writeBatches(frame, largeBatches, source);
+      }
+      FrameHeaders headers =
+          headerBytes * MIN_FRAME_TO_HEADERS_RATIO <= frame.getEndPosition() - frame.getPosition()
+              ? FrameHeaders.extractFrom(frame.getSources(), (int) headerBytes)
+              : null;
+      return fileWriter.writeFrame(frame, references, headers);
+    }
   }
 }

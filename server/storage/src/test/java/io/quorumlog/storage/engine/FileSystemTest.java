@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.wal.FrameBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -60,7 +61,7 @@ class FileSystemTest {
       WalCursor end;
       try (WalFileWriter writer = recovered.fileWriter()) {
         end =
-            writer.writeFrame(List.of(entries.nioBuffer()), entries.readableBytes()).getEndCursor();
+            writer.writeFrame(new FrameBytes(0, List.of(entries.nioBuffer())), List.of(), null).end();
       }
       Checkpoint checkpoint =
           new CheckpointWriter(
@@ -70,7 +71,7 @@ class FileSystemTest {
                   recovered.checkpoint(),
                   recovered.state(),
                   recovered.maxFileNumber())
-              .advanceTo(end, List.of(), 0)
+              .advanceTo(end, List.of(), Map.of(), 0)
               .checkpoint();
 
       ByteBuf actual = Unpooled.buffer();

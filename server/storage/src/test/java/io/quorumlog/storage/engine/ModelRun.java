@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import java.util.IdentityHashMap;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -47,6 +49,8 @@ final class ModelRun {
   private final List<ModelLog> models =
       new ArrayList<>(Collections.nCopies(PARTITION_COUNT, ModelLog.createEmpty(0)));
   private final List<Version> history = new ArrayList<>();
+  private final Set<TestBatch> committedBatches =
+      Collections.newSetFromMap(new IdentityHashMap<>());
   private int leaderEpoch;
   private boolean fillsDisk;
   private boolean raisesLevel;
@@ -72,6 +76,17 @@ final class ModelRun {
     raisesLevel = true;
     RandomGenerator classRandom = harness.simulator.createRandom();
     harness.retentionSource = _ -> new Retention(-1, classRandom.nextInt(4) == 0, false);
+    return this;
+  }
+
+  /** Also lets most batches bypass the WAL. */
+  ModelRun withOpenSegments() {
+    harness.setValue(StorageSettings.WAL_BYPASS_BYTES, 128 << random.nextInt(4));
+    return random.nextBoolean() ? withSegmentClasses() : withLatestLevel();
+  }
+
+  private ModelRun withLatestLevel() {
+    raisesLevel = true;
     return this;
   }
 
@@ -144,6 +159,9 @@ final class ModelRun {
     } else if (choice < 35) {
       long highWatermark = chooseUncommittedBoundary(model);
       log.advanceHighWatermark(highWatermark);
+      model.selectBatches(model.startOffset(), highWatermark).stream()
+          .filter(batch -> batch.getEndOffset() <= highWatermark)
+          .forEach(committedBatches::add);
       return model.withHighWatermark(highWatermark);
     }
     List<TestBatch> batches = new ArrayList<>();
@@ -405,7 +423,7 @@ final class ModelRun {
     for (int partitionIndex = 0; partitionIndex < PARTITION_COUNT; partitionIndex++) {
       PartitionLog log = harness.openLog(partitionIndex);
       ModelLog model = history.getLast().logs().get(partitionIndex);
-      assertThat(log.getHighWatermark()).isBetween(model.startOffset(), model.highWatermark());
+      assertThat(log.getHighWatermark()).isBetween(model.startOffset(), findMaxHighWatermark(model));
       models.set(partitionIndex, model.withHighWatermark(log.getHighWatermark()));
       if (position < syncedPosition) {
         assertThat(harness.store.hasLostSyncedData()).as("a loss is reported").isTrue();
@@ -414,5 +432,13 @@ final class ModelRun {
     }
     harness.store.acknowledgeLostSyncedData();
     IntStream.range(0, PARTITION_COUNT).filter(_ -> random.nextBoolean()).forEach(this::checkLog);
+  }
+
+  /** A checkpoint with open segments also knows which of its batches were committed after it. */
+  private long findMaxHighWatermark(ModelLog model) {
+    return model.batches().stream()
+        .filter(batch -> raisesLevel && committedBatches.contains(batch))
+        .mapToLong(TestBatch::getEndOffset)
+        .reduce(model.highWatermark(), Math::max);
   }
 }

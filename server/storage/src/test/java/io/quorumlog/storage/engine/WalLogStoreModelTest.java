@@ -60,6 +60,16 @@ class WalLogStoreModelTest {
         .containsKeys("storage.segments_rewritten", "storage.unreadable_range_found");
   }
 
+  @Test
+  void keepsTheSamePropertiesWithOpenSegments() {
+    assertThat(runSeeds(seed -> new ModelRun(seed, false).withOpenSegments()))
+        .containsKeys("storage.open_segment_completed", "storage.open_segment_copied");
+    assertThat(runSeeds(seed -> new ModelRun(seed, true).withOpenSegments()))
+        .containsKeys("storage.wal_damage_found", "storage.unreadable_range_found");
+    assertThat(runSeeds(seed -> new ModelRun(seed, false).withOpenSegments().withFullDisk()))
+        .containsKeys("storage.checkpoint_failed", "storage.wal_awaits_disk_space");
+  }
+
   private static Map<String, Long> runSeeds(IntFunction<ModelRun> runFactory) {
     return runSeeds(SEED_COUNT, runFactory);
   }

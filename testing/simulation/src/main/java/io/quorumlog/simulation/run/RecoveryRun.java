@@ -80,6 +80,7 @@ final class RecoveryRun {
             .setting("replica.chunk.bytes", 512)
             .setting("replica.window.bytes", 8192)
             .setting("log.cache.retention.ms", 0)
+            .setting("log.wal.bypass.bytes", 128)
             .setting("log.scrub.interval.ms", 3000)
             .setting("log.checkpoint.interval.ms", random.nextBoolean() ? 300 : 60_000)
             .setting("broker.position.checkpoint.interval.ms", random.nextBoolean() ? 500 : 60_000)

@@ -268,6 +268,7 @@ final class SeededRun {
                 drawValue(300, 1500, 1_800_000, 1_800_000, 1_800_000, 1_800_000))
             .setting("replica.repair.max.down.percent", drawValue(10, 100))
             .setting("controller.admin.queue.size", drawValue(1, 1024))
+            .setting("log.wal.bypass.bytes", drawValue(128, 128, 1024, 32_768))
             .setting("log.index.max.extents", drawValue(2, 64))
             .setting("log.segment.merge.threshold", drawValue(2, 1024))
             .setting("log.segment.bytes", drawValue(65_536, 256 << 20))

@@ -40,6 +40,11 @@ final class FormatSample {
           "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
           "super.users", "User:ANONYMOUS");
 
+  static final String IMAGES_TOPIC = "images";
+
+  /** Large enough to bypass the WAL: the first is in a segment, and the second in an open one. */
+  static final List<String> IMAGES = List.of("a".repeat(200_000), "b".repeat(200_000));
+
   static final TopicPartition ORDERS = new TopicPartition("orders", 0);
   static final TopicPartition RECOVERED = new TopicPartition("recovered", 0);
 

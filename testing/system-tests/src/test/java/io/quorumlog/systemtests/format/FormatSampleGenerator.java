@@ -72,6 +72,8 @@ class FormatSampleGenerator {
       joinAndCommit("consumer", 2);
       createTopic("moving", List.of(1), KEEP_FOREVER);
       produceRecord("moving", "key", "moved");
+      createTopic(FormatSample.IMAGES_TOPIC, List.of(1, 2), KEEP_FOREVER);
+      produceImage(0);
       writeCompletedTransactions();
       writeUncommittedRecord();
 
@@ -81,6 +83,7 @@ class FormatSampleGenerator {
       waitUntil("broker 1 leads", () -> Clients.fetchLeaderId(admin, "pending") == 1);
       cluster.startStoppedNodes();
       produceOrder(3);
+      produceImage(1);
       commitAndDeleteOffsets();
       writeOpenTransaction();
       startReassignmentToStoppedBroker();
@@ -352,6 +355,14 @@ class FormatSampleGenerator {
   private void produceRecord(String topic, String key, @Nullable String value) throws Exception {
     try (var producer = Clients.createProducer(cluster, Map.of("compression.type", "gzip"))) {
       producer.send(new ProducerRecord<>(topic, key, value)).get();
+    }
+  }
+
+  private void produceImage(int index) throws Exception {
+    try (var producer = Clients.createProducer(cluster, Map.of())) {
+      producer
+          .send(new ProducerRecord<>(FormatSample.IMAGES_TOPIC, FormatSample.IMAGES.get(index)))
+          .get();
     }
   }
 

@@ -101,11 +101,21 @@ class StoredFormatTest {
       if (hasTransactions) {
         topicNames.add(TRANSFERS.topic());
       }
+      if (sampleLevel >= FeatureLevels.OPEN_SEGMENTS) {
+        topicNames.add(FormatSample.IMAGES_TOPIC);
+        assertThat(
+                runDump(
+                    cluster, 1, "records", "--topic", FormatSample.IMAGES_TOPIC, "--partition", "0"))
+            .contains(FormatSample.IMAGES.stream().map(image -> image.substring(0, 20)).toList());
+      }
       checkSample(cluster, topicNames, sampleLevel);
       assertThat(readValues(cluster, FormatSample.RECOVERED.topic()))
           .containsExactly("shared", "elected");
       if (hasTransactions) {
         checkTransactions(cluster);
+      }
+      if (topicNames.contains(FormatSample.IMAGES_TOPIC)) {
+        assertThat(readValues(cluster, FormatSample.IMAGES_TOPIC)).isEqualTo(FormatSample.IMAGES);
       }
       checkLogin(cluster);
     }
