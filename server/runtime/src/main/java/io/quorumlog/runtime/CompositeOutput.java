@@ -14,6 +14,7 @@ public final class CompositeOutput {
   private final ByteBuf fields;
   private final boolean allowsSharing;
   private final List<SharedRange> sharedRanges = new ArrayList<>(0);
+  private int sharedBytes;
   private long sharedCapacityBytes;
 
   private CompositeOutput(ByteBuf fields, boolean allowsSharing) {
@@ -36,9 +37,20 @@ public final class CompositeOutput {
     return fields;
   }
 
+  /** Returns the writer index of {@link #getBuffer}, plus the bytes that are not in it. */
+  public int getSizeBytes() {
+    return fields.writerIndex() + sharedBytes;
+  }
+
+  /** Returns whether {@link #addRange} would keep a reference to {@code length} bytes. */
+  public boolean wouldShare(int length) {
+    return allowsSharing && length >= MIN_SHARED_BYTES;
+  }
+
   /** Appends a range of {@code source}, whose bytes must never change. It may be retained. */
   public void addRange(ByteBuf source, int index, int length) {
-    if (allowsSharing && length >= MIN_SHARED_BYTES) {
+    if (wouldShare(length)) {
+      sharedBytes += length;
       sharedRanges.add(new SharedRange(fields.writerIndex(), source.retainedSlice(index, length)));
       sharedCapacityBytes += source.capacity();
     } else {
@@ -51,6 +63,11 @@ public final class CompositeOutput {
     return fields.capacity() + sharedCapacityBytes;
   }
 
+  /** Ends the output without {@link #takeParts}. The caller keeps {@link #getBuffer}. */
+  public void releaseRanges() {
+    sharedRanges.forEach(range -> range.bytes().release());
+  }
+
   /** Ends the output. The caller must release each part. */
   public List<ByteBuf> takeParts() {
     List<ByteBuf> parts = new ArrayList<>(2 * sharedRanges.size() + 1);
@@ -60,7 +77,7 @@ public final class CompositeOutput {
       }
       parts.add(range.bytes());
     }
-    parts.add(fields);
+    parts.add(fields.slice());
     return parts;
   }
 }

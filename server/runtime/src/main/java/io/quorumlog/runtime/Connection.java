@@ -27,6 +27,14 @@ public interface Connection {
   void sendFrame(Consumer<ByteBuf> encoder);
 
   /**
+   * Like {@link #sendFrame}, but the frame may refer to large ranges of direct buffers. Requires a
+   * connection between nodes.
+   */
+  default void sendCompositeFrame(Consumer<CompositeOutput> encoder) {
+    sendFrame(output -> encoder.accept(CompositeOutput.createCopying(output)));
+  }
+
+  /**
    * Sends the concatenation of {@code parts}, which must never change, as one frame. The bytes are
    * copied piece by piece as the peer reads them, between the loop's other work, so any number of
    * connections can send the same parts. Requires an established connection, on which {@link

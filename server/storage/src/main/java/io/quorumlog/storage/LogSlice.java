@@ -16,6 +16,11 @@ public interface LogSlice {
   /** Appends a copy of the batches to {@code output}. */
   void writeTo(ByteBuf output);
 
+  /** Returns about how many bytes {@link #shareWith} takes from the WAL's cache without a copy. */
+  default int estimateSharedCacheBytes() {
+    return 0;
+  }
+
   /** Appends the batches to {@code output}, by reference if they are in an immutable buffer. */
   default void shareWith(CompositeOutput output) {
     writeTo(output.getBuffer());

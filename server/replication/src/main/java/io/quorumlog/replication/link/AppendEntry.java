@@ -1,5 +1,6 @@
 package io.quorumlog.replication.link;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.Varints;
@@ -29,9 +30,16 @@ public final class AppendEntry {
   /** Valid only as long as the frame is. */
   public ByteBuf batches = Unpooled.EMPTY_BUFFER;
 
-  /** Copies {@code slice}, so that a later truncation cannot change the bytes in flight. */
+  /** Like the other overload, with a copy of all batches. */
   public static void writeEntry(
       ByteBuf output, long sessionId, long fromOffset, ReadableLog log, @Nullable LogSlice slice) {
+    writeEntry(CompositeOutput.createCopying(output), sessionId, fromOffset, log, slice);
+  }
+
+  /** A later truncation does not change the bytes in flight. */
+  public static void writeEntry(
+      CompositeOutput frame, long sessionId, long fromOffset, ReadableLog log, @Nullable LogSlice slice) {
+    ByteBuf output = frame.getBuffer();
     Varints.writeLong(output, sessionId);
     Varints.writeLong(output, fromOffset);
     Varints.writeLong(output, log.getHighWatermark() - fromOffset);
@@ -42,7 +50,7 @@ public final class AppendEntry {
     Varints.writeLong(output, log.getTombstoneHorizon());
     Varints.writeLong(output, slice == null ? 0 : slice.getSizeBytes());
     if (slice != null) {
-      slice.writeTo(output);
+      slice.shareWith(frame);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.link;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -66,7 +67,7 @@ public final class PeerLink {
    */
   private final List<ControlMessage> unsentControls = new ArrayList<>();
 
-  private final Consumer<ByteBuf> frameWriter = this::writeFrame;
+  private final Consumer<CompositeOutput> frameWriter = this::writeFrame;
   private final Consumer<ByteBuf> headerWriter = this::writeHeader;
   private final Runnable tickTask = this::handleTick;
   private @Nullable BacklogChannel backlogChannel;
@@ -318,7 +319,7 @@ public final class PeerLink {
 
   private void flushIfNeeded() {
     while (flushNeeded && connection.isOpen()) {
-      connection.sendFrame(frameWriter);
+      connection.sendCompositeFrame(frameWriter);
       lastSendNanos = environment.clock().getNanos();
       flushNeeded = !unsentControls.isEmpty() || pushStream.hasSendableEntries();
     }
@@ -332,10 +333,11 @@ public final class PeerLink {
     }
   }
 
-  private void writeFrame(ByteBuf output) {
+  private void writeFrame(CompositeOutput frame) {
+    ByteBuf output = frame.getBuffer();
     int flagsIndex = output.writerIndex() + Byte.BYTES;
     writeHeader(output);
-    int flags = pushStream.writeEntries(output);
+    int flags = pushStream.writeEntries(frame);
     output.setByte(flagsIndex, output.getByte(flagsIndex) | flags);
     if ((flags & ACK_REQUESTED) != 0) {
       peer.getHealth().recordRequest();

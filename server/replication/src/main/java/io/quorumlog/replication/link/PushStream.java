@@ -1,5 +1,6 @@
 package io.quorumlog.replication.link;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -33,7 +34,7 @@ public final class PushStream {
   private final SequencedSet<SendSession> unopenedSessions = new LinkedHashSet<>();
 
   private int unansweredOpenCount;
-  private int meanEntryBytes;
+  private int meanCopiedBytes;
   private long ackedSequence;
   private long unackedBytes;
   private boolean ackRequested;
@@ -148,19 +149,20 @@ public final class PushStream {
   }
 
   /** Appends entries to a frame, and returns its flags. */
-  int writeEntries(ByteBuf output) {
+  int writeEntries(CompositeOutput output) {
     if (!isWindowOpen()) {
       return 0;
     }
-    int startIndex = output.writerIndex();
+    int startIndex = output.getSizeBytes();
+    int bufferStartIndex = output.getBuffer().writerIndex();
     int previousEntryCount = unackedEntries.size();
     // A buffer that grows entry by entry is copied each time.
-    output.ensureWritable(
+    output.getBuffer().ensureWritable(
         (int)
             Math.min(
-                environment.config().chunkBytes(), (long) readySessions.size() * meanEntryBytes));
+                environment.config().chunkBytes(), (long) readySessions.size() * meanCopiedBytes));
     while (!readySessions.isEmpty()
-        && output.writerIndex() - startIndex < environment.config().chunkBytes()) {
+        && output.getSizeBytes() - startIndex < environment.config().chunkBytes()) {
       readySessions.remove().writeLiveEntry(output, environment.config().chunkBytes());
     }
     if (readySessions.isEmpty()) {
@@ -176,13 +178,13 @@ public final class PushStream {
     if (unackedFrames.isEmpty()) {
       lastProgressNanos = environment.clock().getNanos();
     }
-    int sizeBytes = output.writerIndex() - startIndex;
+    int sizeBytes = output.getSizeBytes() - startIndex;
     unackedFrames.add(
         new SentFrame(
             sizeBytes, link.getPeer().getLastRequestNumber(), environment.clock().getNanos()));
     unackedBytes += sizeBytes;
     if (needsSync) {
-      meanEntryBytes = sizeBytes / (unackedEntries.size() - previousEntryCount);
+      meanCopiedBytes = (output.getBuffer().writerIndex() - bufferStartIndex) / (unackedEntries.size() - previousEntryCount);
     }
     return PeerLink.ACK_REQUESTED | (needsSync ? PeerLink.SYNC_REQUESTED : 0);
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.link;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 
 /** One partition's replication to the peer, as the {@link PushStream} of its link drives it. */
@@ -10,7 +11,7 @@ public interface SendSession {
   void sendOpen();
 
   /** Appends at most one {@link AppendEntry} to a frame, with about {@code maxBytes} of batches. */
-  void writeLiveEntry(ByteBuf output, int maxBytes);
+  void writeLiveEntry(CompositeOutput output, int maxBytes);
 
   /** Reports that the peer has synced the offsets of an entry in the frame {@code sequence}. */
   void handleAck(long sequence, long startOffset, long endOffset);

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -317,7 +318,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
   }
 
   @Override
-  public void writeLiveEntry(ByteBuf output, int maxBytes) {
+  public void writeLiveEntry(CompositeOutput output, int maxBytes) {
     queued = false;
     if (!leader.isReplicating()
         || !(state == State.LIVE || isAwaitingAccept() || (state == State.CATCHING_UP && ackNeeded))

@@ -23,10 +23,15 @@ public final class FrameChecksum {
 
   /** Writes a whole frame with the payload that {@code encoder} appends. */
   public static void writeFrame(ByteBuf buffer, Consumer<ByteBuf> encoder) {
-    int startIndex = buffer.writeZero(HEADER_BYTES).writerIndex();
+    int payloadIndex = buffer.writeZero(HEADER_BYTES).writerIndex();
     encoder.accept(buffer);
-    setHeader(buffer, startIndex - HEADER_BYTES, buffer.writerIndex() - startIndex);
-    buffer.writeInt(computeChecksum(buffer, startIndex, buffer.writerIndex()));
+    finishFrame(buffer, payloadIndex);
+  }
+
+  /** Completes the frame whose payload, after the space for a header, is the rest of the buffer. */
+  static void finishFrame(ByteBuf buffer, int payloadIndex) {
+    setHeader(buffer, payloadIndex - HEADER_BYTES, buffer.writerIndex() - payloadIndex);
+    buffer.writeInt(computeChecksum(buffer, payloadIndex, buffer.writerIndex()));
   }
 
   /** Writes what precedes the result of {@link #copyWithChecksum}. */
@@ -74,7 +79,7 @@ public final class FrameChecksum {
     frame.setIndex(startIndex, endIndex);
   }
 
-  private static void setHeader(ByteBuf buffer, int headerIndex, int payloadBytes) {
+  static void setHeader(ByteBuf buffer, int headerIndex, int payloadBytes) {
     int checksumIndex = headerIndex + Integer.BYTES;
     buffer.setInt(headerIndex, payloadBytes + 2 * SIZE_BYTES);
     buffer.setInt(checksumIndex, computeChecksum(buffer, headerIndex, checksumIndex));

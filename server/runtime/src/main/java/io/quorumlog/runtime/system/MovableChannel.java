@@ -1,5 +1,8 @@
 package io.quorumlog.runtime.system;
 
+import io.netty.util.ReferenceCounted;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * SocketPlacement} selects, while the connection and its handler stay on their own loop, the owner.
  * Netty's callbacks run on the socket's loop, and the package-private methods on the owner.
  */
-final class MovableChannel extends ChannelInboundHandlerAdapter {
+final class MovableChannel extends ChannelDuplexHandler {
   /** Bounds the read buffers that wait for one owner, beyond the first of each connection. */
   private static final int MAX_QUEUED_READS_PER_OWNER = 512;
 
@@ -94,7 +97,7 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
   }
 
   /** Takes ownership of {@code output}. */
-  void write(ByteBuf output) {
+  void write(ReferenceCounted output) {
     var _ = channel.write(output, channel.voidPromise());
   }
 
@@ -195,11 +198,23 @@ final class MovableChannel extends ChannelInboundHandlerAdapter {
     }
     SocketPlacement placement = owner.getSocketPlacement();
     SystemEventLoop target =
-        bulkEndNanos == 0 ? placement.selectLoop(socketLoop) : placement.selectBulkLoop(socketLoop);
+        bulkEndNanos == 0 ? placement.selectLoop(socketLoop) : connection.isClient() ? placement.selectBulkLoop(socketLoop) : placement.selectLinkLoop(socketLoop);
     if (!target.equals(socketLoop)) {
       moving = true;
       runOnSocketLoop(() -> leaveLoop(target));
     }
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    Object lastPart = message;
+    if (message instanceof CompositeFrame frame) {
+      lastPart = frame.computeTrailer(context.alloc());
+      for (ByteBuf part : frame.getParts()) {
+        var _ = context.write(part, context.voidPromise());
+      }
+    }
+    var _ = context.write(lastPart, promise);
   }
 
   @Override

@@ -23,11 +23,13 @@ final class NetworkThreads implements SocketPlacement {
   private final int maxThreadCount;
   private final int bulkThreadCount;
   private final List<SystemEventLoop> loops = new ArrayList<>();
+  private final List<SystemEventLoop> linkLoops = new ArrayList<>();
 
   /** The number of threads to use, which is 0 unless the owner is saturated. */
   private int threadCount;
 
   private int nextIndex;
+  private int nextLinkIndex;
   private int readCount;
   private LoopLoad sampleStart = new LoopLoad(0, 0, 0, 0, 0, 0);
 
@@ -51,6 +53,21 @@ final class NetworkThreads implements SocketPlacement {
   @Override
   public SystemEventLoop selectBulkLoop(SystemEventLoop currentLoop) {
     return selectAmong(bulkThreadCount, currentLoop);
+  }
+
+  @Override
+  public SystemEventLoop selectLinkLoop(SystemEventLoop currentLoop) {
+    if (bulkThreadCount == 0) {
+      return owner;
+    }
+    if (linkLoops.contains(currentLoop)) {
+      return currentLoop;
+    }
+    nextLinkIndex %= bulkThreadCount;
+    if (nextLinkIndex == linkLoops.size()) {
+      linkLoops.add(owner.runtime.createSystemLoop("link"));
+    }
+    return linkLoops.get(nextLinkIndex++);
   }
 
   private SystemEventLoop selectAmong(int loopCount, SystemEventLoop currentLoop) {

@@ -10,4 +10,9 @@ interface SocketPlacement {
   default SystemEventLoop selectBulkLoop(SystemEventLoop currentLoop) {
     return selectLoop(currentLoop);
   }
+
+  /** Like {@link #selectBulkLoop}, for a link, which alone can keep a thread busy. */
+  default SystemEventLoop selectLinkLoop(SystemEventLoop currentLoop) {
+    return selectBulkLoop(currentLoop);
+  }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -101,6 +102,10 @@ final class SystemConnection implements Connection {
     }
   }
 
+  boolean isClient() {
+    return isClient;
+  }
+
   void setHandler(ConnectionHandler handler) {
     this.handler = handler;
   }
@@ -188,12 +193,8 @@ final class SystemConnection implements Connection {
     if (!open) {
       return;
     }
-    if (output == null) {
-      output = loop.getAllocator().directBuffer(outputSizeHintBytes);
-    }
-    ByteBuf buffer = output;
+    ByteBuf buffer = prepareOutput();
     int lengthIndex = buffer.writerIndex();
-    scheduleFlush();
     try {
       if (isClient) {
         encoder.accept(buffer.writeInt(0));
@@ -205,10 +206,61 @@ final class SystemConnection implements Connection {
       buffer.writerIndex(lengthIndex);
       throw e;
     }
+    queueOutputIfLarge(buffer);
+  }
+
+  @Override
+  public void sendCompositeFrame(Consumer<CompositeOutput> encoder) {
+    MovableChannel target = findReadyChannel();
+    if (target == null || isClient) {
+      Connection.super.sendCompositeFrame(encoder);
+      return;
+    }
+    ByteBuf buffer = prepareOutput();
+    int payloadIndex = buffer.writeZero(FrameChecksum.HEADER_BYTES).writerIndex();
+    int headerIndex = payloadIndex - FrameChecksum.HEADER_BYTES;
+    var frame = CompositeOutput.createSharing(buffer);
+    try {
+      encoder.accept(frame);
+    } catch (RuntimeException e) {
+      frame.releaseRanges();
+      buffer.writerIndex(headerIndex);
+      throw e;
+    }
+    if (frame.getSizeBytes() == buffer.writerIndex()) {
+      FrameChecksum.finishFrame(buffer, payloadIndex);
+      queueOutputIfLarge(buffer);
+      return;
+    }
+    FrameChecksum.setHeader(buffer, headerIndex, frame.getSizeBytes() - payloadIndex);
+    if (frame.getSizeBytes() >= MIN_BULK_FRAME_BYTES / 2) {
+      // The checksum and the peer's input move too, so a smaller frame is worth the hand-off.
+      target.recordBulkFrame();
+    }
+    output = null;
+    target.write(new CompositeFrame(frame.takeParts(), payloadIndex));
+    writable &= target.isWritable();
+  }
+
+  private ByteBuf prepareOutput() {
+    if (output == null) {
+      output = loop.getAllocator().directBuffer(outputSizeHintBytes);
+    }
+    scheduleFlush();
+    return output;
+  }
+
+  /** Returns the channel if the next bytes can be queued on it now. */
+  private @Nullable MovableChannel findReadyChannel() {
+    return open && channel != null && !channel.isMoving() && sharedFrame == null ? channel : null;
+  }
+
+  private void queueOutputIfLarge(ByteBuf buffer) {
     if (buffer.readableBytes() > MAX_OUTPUT_BYTES) {
-      if (channel != null && !channel.isMoving() && sharedFrame == null) {
-        queueOutput(channel);
-        writable &= channel.isWritable();
+      MovableChannel target = findReadyChannel();
+      if (target != null) {
+        queueOutput(target);
+        writable &= target.isWritable();
       } else {
         writable = false;
       }
@@ -244,6 +296,14 @@ final class SystemConnection implements Connection {
   public void sendSharedBuffers(List<ByteBuf> parts) {
     if (isClient && isWritable()) {
       int frameBytes = parts.stream().mapToInt(ByteBuf::readableBytes).sum();
+      MovableChannel target = findReadyChannel();
+      if (target != null && frameBytes < MIN_BULK_FRAME_BYTES) {
+        prepareOutput().writeInt(frameBytes);
+        queueOutput(target);
+        parts.forEach(target::write);
+        writable = target.isWritable();
+        return;
+      }
       if (channel != null && frameBytes >= MIN_BULK_FRAME_BYTES) {
         channel.recordBulkFrame();
       }

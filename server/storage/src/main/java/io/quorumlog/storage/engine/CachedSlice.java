@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
@@ -34,6 +35,30 @@ record CachedSlice(
     output.ensureWritable(getSizeBytes());
     for (int index = fromIndex; index < toIndex; index++) {
       buffer.copyBytes(tail.getPosition(index), tail.getSizeBytes(index), output);
+    }
+  }
+
+  @Override
+  public int estimateSharedCacheBytes() {
+    int sharedBytes = 0;
+    if (sizeBytes >= CompositeOutput.MIN_SHARED_BYTES && buffer.canShareChunks()) {
+      for (int index = fromIndex; index < toIndex; index++) {
+        int batchBytes = tail.getSizeBytes(index);
+        sharedBytes += batchBytes >= CompositeOutput.MIN_SHARED_BYTES ? batchBytes : 0;
+      }
+    }
+    return sharedBytes;
+  }
+
+  @Override
+  public void shareWith(CompositeOutput output) {
+    if (!output.wouldShare(sizeBytes)) {
+      writeTo(output.getBuffer());
+      return;
+    }
+    output.getBuffer().ensureWritable(sizeBytes - estimateSharedCacheBytes());
+    for (int index = fromIndex; index < toIndex; index++) {
+      buffer.shareBytes(tail.getPosition(index), tail.getSizeBytes(index), output);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.quorumlog.storage.wal;
 
+import org.jspecify.annotations.Nullable;
+import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.config.Settings;
@@ -13,7 +15,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The newest bytes of the WAL in off-heap chunks, addressed by WAL position. It is both the write
- * buffer and the read cache, so an append is one copy.
+ * buffer and the read cache, so an append is one copy. Links and responses refer to the chunks
+ * until a socket has taken their bytes, and such a chunk is not overwritten.
  */
 public final class WalBuffer {
   private static final int MAX_CHUNK_BYTES = 256 * 1024;
@@ -57,9 +60,16 @@ public final class WalBuffer {
     final ByteBuf bytes;
     long filledNanos;
 
+    /** Whether it is in {@link #sharedChunks}. */
+    boolean isListedAsShared;
+
     Chunk(int sizeBytes) {
       memory = ByteBuffer.allocateDirect(sizeBytes);
       bytes = Unpooled.wrappedBuffer(memory);
+    }
+
+    boolean isShared() {
+      return bytes.refCnt() > 1;
     }
   }
 
@@ -68,6 +78,12 @@ public final class WalBuffer {
   private final int maxChunkCount;
   private final long retentionNanos;
   private final List<Chunk> chunks = new ArrayList<>();
+
+  /** Includes all chunks that are shared. They are at most half of {@link #maxChunkCount}. */
+  private final List<Chunk> sharedChunks = new ArrayList<>();
+
+  /** Chunks that left the cache while they were shared. The cache is smaller by their size. */
+  private final List<Chunk> evictedChunks = new ArrayList<>();
 
   private volatile long startPosition;
   private long endPosition;
@@ -103,7 +119,7 @@ public final class WalBuffer {
    */
   void markSynced(long position) {
     syncedPosition = position;
-    while (chunks.size() > maxChunkCount && isOldestChunkSynced()) {
+    while (getChunkCount() > maxChunkCount && isOldestChunkSynced()) {
       removeOldestChunk();
     }
   }
@@ -135,6 +151,28 @@ public final class WalBuffer {
     }
   }
 
+  /** Returns false while receivers that do not read hold as many chunks as they may. */
+  public boolean canShareChunks() {
+    return sharedChunks.size() < maxChunkCount / 2;
+  }
+
+  /** Like {@link #copyBytes}, but large pieces are appended by reference. */
+  public void shareBytes(long position, int length, CompositeOutput output) {
+    int chunkIndex = (int) ((position - startPosition) / chunkBytes);
+    int byteIndex = (int) ((position - startPosition) % chunkBytes);
+    for (int remainingBytes = length; remainingBytes > 0; chunkIndex++, byteIndex = 0) {
+      int count = Math.min(remainingBytes, chunkBytes - byteIndex);
+      Chunk chunk = chunks.get(chunkIndex);
+      if (output.wouldShare(count) && tryListAsShared(chunk)) {
+        // The output is charged for the slice only, because this cache accounts for the chunk.
+        output.addRange(chunk.bytes.slice(byteIndex, count), 0, count);
+      } else {
+        output.getBuffer().writeBytes(chunk.bytes, byteIndex, count);
+      }
+      remainingBytes -= count;
+    }
+  }
+
   /**
    * Returns views of the unsynced bytes, which stay unchanged until {@link #markSynced} passes
    * them.
@@ -159,7 +197,15 @@ public final class WalBuffer {
     if (!chunks.isEmpty()) {
       chunks.getLast().filledNanos = nowNanos;
     }
-    Chunk chunk = isOldestChunkExpired(nowNanos) ? removeOldestChunk() : new Chunk(chunkBytes);
+    sharedChunks.removeIf(
+        shared -> {
+          shared.isListedAsShared = shared.isShared();
+          return !shared.isListedAsShared;
+        });
+    Chunk chunk = takeReleasedChunk();
+    while (chunk == null) {
+      chunk = isOldestChunkExpired(nowNanos) ? removeOldestChunk() : new Chunk(chunkBytes);
+    }
     if (exceedsBase()
         && nowNanos - chunks.getFirst().filledNanos >= 2 * BURST_RETENTION_NANOS
         && isOldestChunkSynced()) {
@@ -169,13 +215,34 @@ public final class WalBuffer {
     chunks.add(chunk);
   }
 
+  private boolean tryListAsShared(Chunk chunk) {
+    if (!chunk.isListedAsShared && canShareChunks()) {
+      chunk.isListedAsShared = true;
+      sharedChunks.add(chunk);
+    }
+    return chunk.isListedAsShared;
+  }
+
+  private @Nullable Chunk takeReleasedChunk() {
+    for (int index = 0; index < evictedChunks.size(); index++) {
+      if (!evictedChunks.get(index).isShared()) {
+        return evictedChunks.remove(index);
+      }
+    }
+    return null;
+  }
+
+  private int getChunkCount() {
+    return chunks.size() + evictedChunks.size();
+  }
+
   private boolean exceedsBase() {
     return (long) chunks.size() * chunkBytes >= BASE_BYTES;
   }
 
   private boolean isOldestChunkExpired(long nowNanos) {
     return isOldestChunkSynced()
-        && (chunks.size() >= maxChunkCount
+        && (getChunkCount() >= maxChunkCount
             || nowNanos - chunks.getFirst().filledNanos
                 >= (exceedsBase()
                     ? Math.min(retentionNanos, BURST_RETENTION_NANOS)
@@ -186,10 +253,16 @@ public final class WalBuffer {
     return startPosition + chunkBytes <= syncedPosition;
   }
 
-  private Chunk removeOldestChunk() {
+  /** Returns null if the chunk cannot be overwritten yet. */
+  private @Nullable Chunk removeOldestChunk() {
     long nextPosition = startPosition + chunkBytes;
     startPosition = nextPosition;
     VarHandle.storeStoreFence();
-    return chunks.removeFirst();
+    Chunk oldest = chunks.removeFirst();
+    if (oldest.isShared()) {
+      evictedChunks.add(oldest);
+      return null;
+    }
+    return oldest;
   }
 }
