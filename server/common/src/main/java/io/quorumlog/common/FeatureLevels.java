@@ -44,6 +44,7 @@ public final class FeatureLevels {
 
   /** The lowest level at which a log's earliest records may be in an object store. */
   public static final int REMOTE_STORAGE = 7;
+
   /** The lowest level at which large batches bypass the WAL, which then refers to a segment. */
   public static final int OPEN_SEGMENTS = 7;
 

@@ -390,7 +390,8 @@ final class FetchPass {
     }
     urgent |= records.getEndOffset() < endOffset;
     recordBytes += records.getSizeBytes();
-    inlineBytes += backlogRead == null ? records.getSizeBytes() - records.estimateSharedCacheBytes() : 0;
+    inlineBytes +=
+        backlogRead == null ? records.getSizeBytes() - records.estimateSharedCacheBytes() : 0;
     results.add(PartitionResult.ofRecords(partition, log, records));
     return false;
   }

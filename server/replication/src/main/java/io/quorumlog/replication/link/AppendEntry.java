@@ -1,9 +1,9 @@
 package io.quorumlog.replication.link;
 
-import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.Varints;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,11 @@ public final class AppendEntry {
 
   /** A later truncation does not change the bytes in flight. */
   public static void writeEntry(
-      CompositeOutput frame, long sessionId, long fromOffset, ReadableLog log, @Nullable LogSlice slice) {
+      CompositeOutput frame,
+      long sessionId,
+      long fromOffset,
+      ReadableLog log,
+      @Nullable LogSlice slice) {
     ByteBuf output = frame.getBuffer();
     Varints.writeLong(output, sessionId);
     Varints.writeLong(output, fromOffset);

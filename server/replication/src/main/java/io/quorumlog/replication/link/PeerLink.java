@@ -1,6 +1,5 @@
 package io.quorumlog.replication.link;
 
-import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -9,6 +8,7 @@ import io.quorumlog.common.wire.Varints;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.tick.FlushScheduler;
 import io.quorumlog.replication.tick.TickClock;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.Connection;
 import java.util.ArrayList;
 import java.util.List;

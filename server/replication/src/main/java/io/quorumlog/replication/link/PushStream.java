@@ -1,10 +1,9 @@
 package io.quorumlog.replication.link;
 
-import io.quorumlog.runtime.CompositeOutput;
-import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.PauseAwareClock;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -157,10 +156,13 @@ public final class PushStream {
     int bufferStartIndex = output.getBuffer().writerIndex();
     int previousEntryCount = unackedEntries.size();
     // A buffer that grows entry by entry is copied each time.
-    output.getBuffer().ensureWritable(
-        (int)
-            Math.min(
-                environment.config().chunkBytes(), (long) readySessions.size() * meanCopiedBytes));
+    output
+        .getBuffer()
+        .ensureWritable(
+            (int)
+                Math.min(
+                    environment.config().chunkBytes(),
+                    (long) readySessions.size() * meanCopiedBytes));
     while (!readySessions.isEmpty()
         && output.getSizeBytes() - startIndex < environment.config().chunkBytes()) {
       readySessions.remove().writeLiveEntry(output, environment.config().chunkBytes());
@@ -184,7 +186,9 @@ public final class PushStream {
             sizeBytes, link.getPeer().getLastRequestNumber(), environment.clock().getNanos()));
     unackedBytes += sizeBytes;
     if (needsSync) {
-      meanCopiedBytes = (output.getBuffer().writerIndex() - bufferStartIndex) / (unackedEntries.size() - previousEntryCount);
+      meanCopiedBytes =
+          (output.getBuffer().writerIndex() - bufferStartIndex)
+              / (unackedEntries.size() - previousEntryCount);
     }
     return PeerLink.ACK_REQUESTED | (needsSync ? PeerLink.SYNC_REQUESTED : 0);
   }

@@ -1,7 +1,6 @@
 package io.quorumlog.replication.link;
 
 import io.quorumlog.runtime.CompositeOutput;
-import io.netty.buffer.ByteBuf;
 
 /** One partition's replication to the peer, as the {@link PushStream} of its link drives it. */
 public interface SendSession {

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -13,6 +12,7 @@ import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.SendSession;
 import io.quorumlog.replication.link.SnapshotTransfers;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.StateSnapshot;

@@ -1,14 +1,13 @@
 package io.quorumlog.runtime.system;
 
-import io.netty.util.ReferenceCounted;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.ReferenceCounted;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -198,7 +197,11 @@ final class MovableChannel extends ChannelDuplexHandler {
     }
     SocketPlacement placement = owner.getSocketPlacement();
     SystemEventLoop target =
-        bulkEndNanos == 0 ? placement.selectLoop(socketLoop) : connection.isClient() ? placement.selectBulkLoop(socketLoop) : placement.selectLinkLoop(socketLoop);
+        bulkEndNanos == 0
+            ? placement.selectLoop(socketLoop)
+            : connection.isClient()
+                ? placement.selectBulkLoop(socketLoop)
+                : placement.selectLinkLoop(socketLoop);
     if (!target.equals(socketLoop)) {
       moving = true;
       runOnSocketLoop(() -> leaveLoop(target));

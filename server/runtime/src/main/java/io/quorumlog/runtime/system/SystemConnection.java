@@ -1,6 +1,5 @@
 package io.quorumlog.runtime.system;
 
-import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -9,6 +8,7 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.ConnectionHandler.CloseReason;

@@ -1,9 +1,9 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.segment.SegmentBlock;
-import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.file.DamagedDataException;
+import io.quorumlog.storage.file.FileNames;
+import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentWriter;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.wal.FrameReader;
@@ -21,8 +21,8 @@ import java.util.stream.LongStream;
 
 /**
  * Copies batches from the WAL into a segment through a window of memory. The batches of one window
- * are read in WAL order, so that neighbours share a read. A batch that the segment has held since it was open is
- * only indexed.
+ * are read in WAL order, so that neighbours share a read. A batch that the segment has held since
+ * it was open is only indexed.
  */
 final class BatchMover {
   /** The gap up to which one larger read is cheaper than two system calls. */

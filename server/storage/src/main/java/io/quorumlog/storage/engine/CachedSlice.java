@@ -1,7 +1,7 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.state.TailIndex;

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
@@ -30,6 +29,7 @@ import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TombstoneState;
 import io.quorumlog.storage.state.UnreadableRanges;
+import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.storage.wal.FrameReader;
 import io.quorumlog.storage.wal.FrameWriter;
 import io.quorumlog.storage.wal.SyncedFrame;
@@ -81,7 +81,8 @@ final class CheckpointWriter {
       List<String> obsoleteFileNames,
       List<Integer> obsoleteGenerations,
       Set<String> badSectorFileNames,
-      int openSegmentCount, int copiedSegmentCount) {}
+      int openSegmentCount,
+      int copiedSegmentCount) {}
 
   /**
    * What a checkpoint has changed in one log.
@@ -191,7 +192,11 @@ final class CheckpointWriter {
    * @param committedOffsets the ends of batches below {@code end} that were committed after it
    * @throws DamagedDataException if the WAL cannot be replayed
    */
-  Result advanceTo(WalCursor end, List<SyncedFrame> knownFrames, Map<PartitionId, Long> committedOffsets, long nowMillis)
+  Result advanceTo(
+      WalCursor end,
+      List<SyncedFrame> knownFrames,
+      Map<PartitionId, Long> committedOffsets,
+      long nowMillis)
       throws IOException {
     List<WalFrame> frames = new ArrayList<>(previous.tailFrames());
     try (OpenFiles files = new OpenFiles(disk);
@@ -309,7 +314,8 @@ final class CheckpointWriter {
           };
       for (var entry : logsByClass.entrySet()) {
         Segment segment =
-            writeSegment(fileNumber++, entry.getValue(), openSegments, frames, reader, damageHandler)
+            writeSegment(
+                    fileNumber++, entry.getValue(), openSegments, frames, reader, damageHandler)
                 .withRange(entry.getKey(), number, number);
         copiedSegmentNames.remove(segment.getFileName());
         segmentSet.addSegment(segment);
@@ -386,7 +392,8 @@ final class CheckpointWriter {
                 .boxed()
                 .toList(),
             badSectorFileNames,
-            openSegmentCount, copiedSegmentNames.size());
+            openSegmentCount,
+            copiedSegmentNames.size());
     previous = result.checkpoint();
     return result;
   }

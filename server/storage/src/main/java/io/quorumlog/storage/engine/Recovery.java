@@ -1,7 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.wal.OpenSegments;
-import java.util.Collection;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -19,6 +17,7 @@ import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.state.UnreadableRanges;
 import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.storage.wal.FrameReader;
+import io.quorumlog.storage.wal.OpenSegments;
 import io.quorumlog.storage.wal.WalCursor;
 import io.quorumlog.storage.wal.WalFileWriter;
 import io.quorumlog.storage.wal.WalFrame;
@@ -27,6 +26,7 @@ import io.quorumlog.storage.wal.WalSector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -201,8 +201,8 @@ final class Recovery {
   }
 
   /** Renames the obsolete files among {@code names}, and returns those that are still in use. */
-  private Set<String> retainObsoleteFiles(Set<String> names, Checkpoint checkpoint, Set<String> liveDataNames)
-      throws IOException {
+  private Set<String> retainObsoleteFiles(
+      Set<String> names, Checkpoint checkpoint, Set<String> liveDataNames) throws IOException {
     // A checkpoint reads no WAL file after that of its walStart, and replaces the tail file.
     String liveName = FileNames.getFrameFileName(checkpoint.walStart().generation());
     Set<String> liveNames = new TreeSet<>();
@@ -248,10 +248,11 @@ final class Recovery {
   }
 
   /**
-   * Checks the segments' sizes and the batches in the tail file and in open segments, and returns whether a log was newly
-   * marked.
+   * Checks the segments' sizes and the batches in the tail file and in open segments, and returns
+   * whether a log was newly marked.
    */
-  private boolean markUnreadableLogs(Checkpoint checkpoint, StoreState state, List<WalFrame> frames, OpenFiles files)
+  private boolean markUnreadableLogs(
+      Checkpoint checkpoint, StoreState state, List<WalFrame> frames, OpenFiles files)
       throws IOException {
     List<Segment> damagedSegments = new ArrayList<>();
     Set<String> fileNames = new HashSet<>(disk.listFiles());
@@ -350,7 +351,8 @@ final class Recovery {
    * sectors.
    */
   private void deleteObsoleteFiles(
-      Checkpoint checkpoint, Set<String> liveNames, WalFileWriter fileWriter, boolean hasNewDamage) throws IOException {
+      Checkpoint checkpoint, Set<String> liveNames, WalFileWriter fileWriter, boolean hasNewDamage)
+      throws IOException {
     List<Integer> oldGenerations =
         FileNames.listWalGenerations(disk).stream()
             .filter(generation -> generation < checkpoint.walStart().generation())

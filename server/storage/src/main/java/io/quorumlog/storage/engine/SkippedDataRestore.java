@@ -23,7 +23,6 @@ import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.state.UnreadableRanges;
 import io.quorumlog.storage.state.WalEntry;
-import io.quorumlog.storage.wal.FrameHeaders;
 import io.quorumlog.storage.wal.FrameReader;
 import io.quorumlog.storage.wal.FrameWriter;
 import io.quorumlog.storage.wal.WalCursor;

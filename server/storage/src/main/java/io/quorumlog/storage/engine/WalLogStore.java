@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.state.LogState;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.PartitionId;
@@ -18,6 +17,7 @@ import io.quorumlog.storage.RetentionSource;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.segment.Segment;
+import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.state.WalEntry;
 import io.quorumlog.storage.wal.WriteAheadLog;

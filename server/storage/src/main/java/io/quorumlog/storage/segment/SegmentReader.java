@@ -1,6 +1,5 @@
 package io.quorumlog.storage.segment;
 
-import io.quorumlog.storage.file.FileNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -8,6 +7,7 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.file.DamagedDataException;
+import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.file.UncachedReader;
 import io.quorumlog.storage.segment.SparseSearch.Order;

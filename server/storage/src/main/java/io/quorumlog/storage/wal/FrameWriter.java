@@ -1,10 +1,10 @@
 package io.quorumlog.storage.wal;
 
-import java.util.ArrayList;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Splits frames into sectors and writes them through one buffer. It belongs to one worker. */
@@ -98,7 +98,10 @@ public final class FrameWriter {
       throws IOException {
     var run =
         new WalFrame(
-            generation, bufferFileOffset + bufferedBytes, startPosition, endPosition - startPosition);
+            generation,
+            bufferFileOffset + bufferedBytes,
+            startPosition,
+            endPosition - startPosition);
     for (long position = startPosition;
         position < endPosition;
         position += WalSector.PAYLOAD_BYTES) {

@@ -132,7 +132,9 @@ public final class OpenSegments {
                 .addAll(run);
           }
         });
-    batchesByClass.values().removeIf(all -> sumSizeBytes(all) < MIN_FILE_TO_RUN_RATIO * minRunBytes);
+    batchesByClass
+        .values()
+        .removeIf(all -> sumSizeBytes(all) < MIN_FILE_TO_RUN_RATIO * minRunBytes);
     return batchesByClass;
   }
 

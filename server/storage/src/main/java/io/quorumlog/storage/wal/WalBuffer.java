@@ -1,10 +1,9 @@
 package io.quorumlog.storage.wal;
 
-import org.jspecify.annotations.Nullable;
-import io.quorumlog.runtime.CompositeOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.StorageSettings;
 import java.lang.invoke.VarHandle;
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest bytes of the WAL in off-heap chunks, addressed by WAL position. It is both the write

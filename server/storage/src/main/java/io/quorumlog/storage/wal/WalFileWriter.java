@@ -70,7 +70,9 @@ public final class WalFileWriter implements Closeable {
    * DiskFullException}, only the same bytes may be written next, because some of their sectors may
    * be in the file.
    */
-  public SyncedFrame writeFrame(FrameBytes frame, List<WalFrame> references, @Nullable FrameHeaders headers) throws IOException {
+  public SyncedFrame writeFrame(
+      FrameBytes frame, List<WalFrame> references, @Nullable FrameHeaders headers)
+      throws IOException {
     if (frameWriter == null || cursor.fileOffset() >= maxFileBytes) {
       frameWriter = startNextFile();
     }

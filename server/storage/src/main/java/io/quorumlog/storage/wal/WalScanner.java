@@ -1,6 +1,5 @@
 package io.quorumlog.storage.wal;
 
-import java.util.ArrayList;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.storage.file.DamagedDataException;
 import io.quorumlog.storage.file.FileNames;
@@ -9,6 +8,7 @@ import io.quorumlog.storage.state.EntryReplay;
 import io.quorumlog.storage.state.StoreState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +52,8 @@ public final class WalScanner {
   }
 
   /**
-   * Applies whole frames until {@code endPosition} or the end of the WAL, and adds their parts to {@code
-   * frames}.
+   * Applies whole frames until {@code endPosition} or the end of the WAL, and adds their parts to
+   * {@code frames}.
    *
    * @throws DamagedDataException if synced frames may be unreadable; all earlier ones are applied
    */

@@ -1,10 +1,5 @@
 package io.quorumlog.storage.wal;
 
-import io.quorumlog.storage.RetentionSource;
-import io.quorumlog.storage.MarkerBatch;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.io.IOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -14,12 +9,17 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
+import io.quorumlog.storage.MarkerBatch;
 import io.quorumlog.storage.OffsetRange;
+import io.quorumlog.storage.RetentionSource;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.state.WalEntry;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -360,7 +360,8 @@ public final class WriteAheadLog {
 
   private void countFrame(WalFrame frame) {
     diskBytesSinceCheckpoint +=
-        frame.getDiskBytes() + (frame.isReference() ? frame.sizeBytes() / REFERENCED_BYTES_DIVISOR : 0);
+        frame.getDiskBytes()
+            + (frame.isReference() ? frame.sizeBytes() / REFERENCED_BYTES_DIVISOR : 0);
   }
 
   private void submitFrame(Worker.Task<SyncedFrame> write) {

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.wal.FrameBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -14,6 +13,7 @@ import io.quorumlog.storage.TestBatch;
 import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.WalEntry;
+import io.quorumlog.storage.wal.FrameBytes;
 import io.quorumlog.storage.wal.WalCursor;
 import io.quorumlog.storage.wal.WalFileWriter;
 import java.io.IOException;
@@ -61,7 +61,9 @@ class FileSystemTest {
       WalCursor end;
       try (WalFileWriter writer = recovered.fileWriter()) {
         end =
-            writer.writeFrame(new FrameBytes(0, List.of(entries.nioBuffer())), List.of(), null).end();
+            writer
+                .writeFrame(new FrameBytes(0, List.of(entries.nioBuffer())), List.of(), null)
+                .end();
       }
       Checkpoint checkpoint =
           new CheckpointWriter(

@@ -1,7 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import java.util.IdentityHashMap;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -21,9 +19,11 @@ import io.quorumlog.storage.state.ProducerHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -423,7 +423,8 @@ final class ModelRun {
     for (int partitionIndex = 0; partitionIndex < PARTITION_COUNT; partitionIndex++) {
       PartitionLog log = harness.openLog(partitionIndex);
       ModelLog model = history.getLast().logs().get(partitionIndex);
-      assertThat(log.getHighWatermark()).isBetween(model.startOffset(), findMaxHighWatermark(model));
+      assertThat(log.getHighWatermark())
+          .isBetween(model.startOffset(), findMaxHighWatermark(model));
       models.set(partitionIndex, model.withHighWatermark(log.getHighWatermark()));
       if (position < syncedPosition) {
         assertThat(harness.store.hasLostSyncedData()).as("a loss is reported").isTrue();

@@ -72,7 +72,9 @@ class OpenSegmentTest {
     harness.openLog(1).advanceHighWatermark(Long.MAX_VALUE);
     batches.addAll(harness.appendCheckpointed(0, 1, 100));
     harness.restartAfterPowerLoss();
-    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).singleElement().matches(OpenSegmentTest::isOpen);
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX))
+        .singleElement()
+        .matches(OpenSegmentTest::isOpen);
     long startBytes = harness.disk.getTotalReadBytes();
 
     PartitionLog log = harness.openLog(0);

@@ -105,7 +105,13 @@ class StoredFormatTest {
         topicNames.add(FormatSample.IMAGES_TOPIC);
         assertThat(
                 runDump(
-                    cluster, 1, "records", "--topic", FormatSample.IMAGES_TOPIC, "--partition", "0"))
+                    cluster,
+                    1,
+                    "records",
+                    "--topic",
+                    FormatSample.IMAGES_TOPIC,
+                    "--partition",
+                    "0"))
             .contains(FormatSample.IMAGES.stream().map(image -> image.substring(0, 20)).toList());
       }
       checkSample(cluster, topicNames, sampleLevel);
