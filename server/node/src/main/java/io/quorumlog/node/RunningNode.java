@@ -2,6 +2,7 @@ package io.quorumlog.node;
 
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.NodeEvent;
+import io.quorumlog.common.Release;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -29,9 +30,10 @@ record RunningNode(Node node, SystemRuntime runtime) {
     Path dataDirectory = Path.of(settings.get(NodeSettings.LOG_DIRS));
     LOG.info(
         NodeEvent.NODE_STARTED.getMarker(),
-        "Starting {} {} with data directory {}",
+        "Starting {} {} of release {} with data directory {}",
         role,
         settings.get(NodeSettings.NODE_ID),
+        Release.NUMBER,
         dataDirectory);
     LogbackLevels.replaceLevels(Map.of(), settings.get(LogbackLevels.LEVELS));
     NetworkSecurity security = NetworkSecurity.load(settings, role.getInternalListenerName());

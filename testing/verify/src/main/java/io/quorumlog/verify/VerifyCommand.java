@@ -15,10 +15,12 @@ import io.quorumlog.verify.fault.NamespaceNetwork;
 import io.quorumlog.verify.fault.OperationKind;
 import io.quorumlog.verify.fault.OperationScheduler;
 import io.quorumlog.verify.fault.OutageObserver;
+import io.quorumlog.verify.fault.UpgradeSequence;
 import io.quorumlog.verify.history.Event.FaultEpisode;
 import io.quorumlog.verify.history.History;
 import io.quorumlog.verify.load.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -145,6 +147,13 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Checks a recorded " + HISTORY_FILE_NAME + " instead of running anything.")
   private @Nullable Path historyFile;
 
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "LAUNCHER",
+      description =
+          "Starts the cluster with this bin/quorumlog, then upgrades, rolls back, upgrades and raises the feature level, with the faults in each step.")
+  private @Nullable Path previousLauncher;
+
   @Option(names = "--inside-sandbox", hidden = true)
   private boolean insideSandbox;
 
@@ -163,6 +172,12 @@ public final class VerifyCommand implements Callable<Integer> {
     if (paddingBytes < 0 || paddingBytes > MAX_PADDING_BYTES) {
       throw new StartupException(
           "--padding-bytes %d is outside [0, %d]".formatted(paddingBytes, MAX_PADDING_BYTES));
+    }
+    if (previousLauncher != null
+        && (bootstrapServers != null || !Files.isExecutable(previousLauncher))) {
+      throw new StartupException(
+          "--upgrade-from %s must name an executable file, and excludes --bootstrap-server"
+              .formatted(previousLauncher));
     }
     if (operationKinds != null
         && (bootstrapServers != null || brokerCount < OperationScheduler.MIN_BROKER_COUNT)) {
@@ -211,7 +226,10 @@ public final class VerifyCommand implements Callable<Integer> {
             directory,
             controllerCount,
             brokerCount,
-            overrides.applyTo(operationKinds == null ? Map.of() : OperationScheduler.SETTINGS));
+            overrides.applyTo(operationKinds == null ? Map.of() : OperationScheduler.SETTINGS),
+            previousLauncher == null
+                ? ClusterProcesses.getLauncherPath()
+                : previousLauncher.toAbsolutePath().toString());
     boolean passed =
         recordAndCheck(
             cluster.getBootstrapServers(),
@@ -230,19 +248,30 @@ public final class VerifyCommand implements Callable<Integer> {
             ? List.of()
             : operationKinds.isEmpty() ? List.of(OperationKind.values()) : operationKinds;
     try (Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
-      new FaultScheduler(
+      var scheduler =
+          new FaultScheduler(
               cluster,
               health,
               workload,
               history,
               seed,
               Duration.ofMillis(failoverBoundMillis),
-              Duration.ofSeconds(outageSeconds))
-          .runFaults(
-              selectedKinds,
-              Objects.requireNonNullElse(faultCount, selectedKinds.size()),
-              new OperationScheduler(selectedOperations, cluster, admin, workload, history, seed),
-              VerifyCommand::printEpisode);
+              Duration.ofSeconds(outageSeconds));
+      var operations =
+          new OperationScheduler(selectedOperations, cluster, admin, workload, history, seed);
+      UpgradeSequence.Faults faults =
+          () ->
+              scheduler.runFaults(
+                  selectedKinds,
+                  Objects.requireNonNullElse(faultCount, selectedKinds.size()),
+                  operations,
+                  VerifyCommand::printEpisode);
+      if (previousLauncher == null) {
+        faults.runFaults();
+      } else {
+        new UpgradeSequence(cluster, health, history, faults, VerifyCommand::printEpisode)
+            .runSteps(previousLauncher.toAbsolutePath().toString(), admin);
+      }
     }
   }
 

@@ -99,6 +99,7 @@ final class SeededRun {
       workloads.addBalancerOperator(balancedPartitions);
     }
     if (upgrades) {
+      FrameLevelMonitor.install(cluster);
       workloads.addWorkloads(List.of(new UpgradeWorkload(cluster)));
     }
     MetadataDurabilityMonitor.install(cluster);

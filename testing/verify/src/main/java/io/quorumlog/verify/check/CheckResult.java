@@ -41,6 +41,9 @@ public record CheckResult(
     if (!history.listEvents(Event.Operation.class).isEmpty()) {
       results.add(OperationCheck.check(history));
     }
+    if (!UpgradeCheck.listRestarts(history).isEmpty()) {
+      results.add(UpgradeCheck.check(history));
+    }
     return results;
   }
 

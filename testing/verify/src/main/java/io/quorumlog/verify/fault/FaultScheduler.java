@@ -55,9 +55,9 @@ public final class FaultScheduler {
 
   /**
    * Runs {@code kinds} in their order, then in shuffled rounds, until {@code faultCount} have run
-   * or the cluster does not recover.
+   * or the cluster does not recover. Returns whether it has recovered.
    */
-  public void runFaults(
+  public boolean runFaults(
       List<FaultKind> kinds,
       int faultCount,
       OperationScheduler operations,
@@ -72,9 +72,10 @@ public final class FaultScheduler {
       history.addEvent(episode);
       progressListener.accept(episode);
       if (episode.recoveredMicros() < 0) {
-        return;
+        return false;
       }
     }
+    return true;
   }
 
   private FaultEpisode runEpisode(FaultKind kind, OperationScheduler operations)
@@ -123,7 +124,7 @@ public final class FaultScheduler {
         workload.startNewClients();
         Thread.sleep(outageDuration.dividedBy(2));
       }
-      case BROKERS, STANDBY_CONTROLLER, MIXED ->
+      case BROKERS, STANDBY_CONTROLLER, MIXED, ROLLING_UPGRADE ->
           Thread.sleep(random.nextInt(MIN_HOLD_MILLIS, MAX_HOLD_MILLIS));
     }
   }
@@ -138,7 +139,7 @@ public final class FaultScheduler {
               targets.controllerIds().subList(0, targets.getMajorityCount());
           case STANDBY_CONTROLLER ->
               targets.selectStandbys(health.getActiveControllerId(), kind.controllerCount);
-          case BROKERS, ACTIVE_CONTROLLER, MIXED ->
+          case BROKERS, ACTIVE_CONTROLLER, MIXED, ROLLING_UPGRADE ->
               targets.selectControllers(health.getActiveControllerId(), kind.controllerCount);
         };
     return Stream.concat(targets.selectBrokers(kind.brokerCount).stream(), controllerIds.stream())

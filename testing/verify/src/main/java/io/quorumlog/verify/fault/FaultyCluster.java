@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -39,8 +40,10 @@ public final class FaultyCluster {
 
   private final ClusterDirectory directory;
   private final ClusterProcesses processes;
+  private final Map<Integer, String> launcherPathsByNodeId = new ConcurrentHashMap<>();
   private final List<NamespaceNetwork.Link> blockedLinks = new ArrayList<>();
   private final Set<Integer> pausedIds = new TreeSet<>();
+  private volatile String defaultLauncherPath;
 
   /**
    * The nodes that a fault has stopped. Guarded by {@code this}, because operations have their own
@@ -53,11 +56,21 @@ public final class FaultyCluster {
 
   /** Creates the namespaces and starts the cluster. */
   public FaultyCluster(
-      Path path, int controllerCount, int brokerCount, Map<String, String> overrides)
+      Path path,
+      int controllerCount,
+      int brokerCount,
+      Map<String, String> overrides,
+      String launcherPath)
       throws IOException, InterruptedException {
+    defaultLauncherPath = launcherPath;
     directory = new ClusterDirectory(path);
     processes =
-        new ClusterProcesses(directory, node -> NamespaceNetwork.getHostCommand(node.host()));
+        new ClusterProcesses(
+            directory,
+            node -> NamespaceNetwork.getHostCommand(node.host()),
+            node ->
+                ClusterProcesses.getNodeCommand(
+                    launcherPathsByNodeId.getOrDefault(node.id(), defaultLauncherPath), node));
     Topology topology =
         new Topology(
             IntStream.range(0, controllerCount + brokerCount)
@@ -250,6 +263,17 @@ public final class FaultyCluster {
   void restartNodes(Set<Integer> nodeIds) throws IOException, InterruptedException {
     startMaintenance(nodeIds);
     endMaintenance(nodeIds);
+  }
+
+  /** Selects the release of the nodes that are added from now on. The others keep theirs. */
+  void setDefaultLauncher(String launcherPath) {
+    listAllIds().forEach(nodeId -> launcherPathsByNodeId.putIfAbsent(nodeId, defaultLauncherPath));
+    defaultLauncherPath = launcherPath;
+  }
+
+  /** Makes {@code nodeId} start with the release of {@link #setDefaultLauncher}. */
+  void adoptDefaultLauncher(int nodeId) {
+    launcherPathsByNodeId.remove(nodeId);
   }
 
   private void startNodes(List<Integer> nodeIds) throws IOException {

@@ -117,7 +117,9 @@ public sealed interface Event {
     ACTIVE_CONTROLLER,
     STANDBY_CONTROLLER,
     CONTROLLER_MAJORITY,
-    MIXED
+    MIXED,
+    /** One node is restarted gracefully with another release. */
+    ROLLING_UPGRADE
   }
 
   /**

@@ -1,0 +1,82 @@
+package io.quorumlog.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.Release;
+import io.quorumlog.common.wire.MessageLevels;
+import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares this build with the commit in {@code testing/previous-release}. */
+@Timeout(value = 15, unit = TimeUnit.MINUTES)
+class PreviousReleaseTest {
+  /** Frequent checkpoints and snapshots make each release read the other's. */
+  @Test
+  void upgradesAndRollsBack(@TempDir Path directory) throws Exception {
+    VerifyCommandTest.requireNamespaces();
+    String report =
+        Commands.runQuorumlog(
+                "verify",
+                "--out",
+                directory,
+                "--seed=1",
+                "--controllers=3",
+                "--brokers=3",
+                "--failover-bound-ms=10000",
+                "--set=log.checkpoint.interval.ms=1000",
+                "--set=metadata.log.max.entries.between.snapshots=20",
+                "--upgrade-from=" + buildPreviousRelease().resolve("bin/quorumlog"),
+                "--kinds=KILL_BROKER_AND_ACTIVE_CONTROLLER,CUT_RANDOM_LINKS")
+            .getSuccessfulOutput();
+
+    assertThat(report)
+        .containsSubsequence("UPGRADE", "ROLL_BACK", "UPGRADE")
+        .containsPattern("HELD +No send fails")
+        .doesNotContain("VIOLATED");
+    for (NodeEntry node : new ClusterDirectory(directory).readManifest().nodes()) {
+      String startKinds =
+          Files.readAllLines(new ClusterDirectory(directory).getLogFile(node.id())).stream()
+              .filter(line -> line.endsWith("event=node_started"))
+              .map(line -> line.contains("release " + Release.NUMBER) ? "new " : "old ")
+              .collect(Collectors.joining());
+      assertThat(startKinds).as("starts of node %d", node.id()).matches("((old )+(new )+){2}");
+    }
+  }
+
+  /** {@link WireFormatTest} accepts any layout whose expected file was replaced. */
+  @Test
+  void keepsEveryReleasedLayout() throws Exception {
+    Path resources = Path.of("testing/system-tests/src/test/resources");
+    Path previousResources = buildPreviousRelease().resolve(resources);
+
+    for (int level = MessageLevels.MIN_READABLE; level <= FeatureLevels.LATEST; level++) {
+      String fileName = "wire-formats-%d.txt".formatted(level);
+      if (level < FeatureLevels.LATEST || Files.exists(previousResources.resolve(fileName))) {
+        assertThat(Files.readAllLines(previousResources.resolve(fileName)))
+            .as("released layouts of level %d that have changed", level)
+            .filteredOn(
+                Predicate.not(
+                    Files.readAllLines(Path.of("../..").resolve(resources).resolve(fileName))
+                        ::contains))
+            .isEmpty();
+      }
+    }
+  }
+
+  private static Path buildPreviousRelease() throws Exception {
+    return Path.of(
+        Commands.runProgram("", List.of("../../bin/build-previous-release"))
+            .getSuccessfulOutput()
+            .strip());
+  }
+}
