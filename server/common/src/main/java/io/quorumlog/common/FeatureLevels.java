@@ -57,6 +57,9 @@ public final class FeatureLevels {
   /** The lowest level at which a replication frame states its sender's shortage of CPU time. */
   public static final int REPORTS_CPU_PRESSURE = 7;
 
+  /** The lowest level whose metadata states a change or a state once for similar partitions. */
+  public static final int GROUPS_PARTITIONS = 7;
+
   /**
    * The lowest level at which this release runs. It reads the data of the lower levels, and its
    * first active controller raises such a cluster to this level after {@code quorumlog convert}.

@@ -13,11 +13,12 @@ record BatchSummary(int changedCount, int newLeaderCount, int leaderlessCount) {
     for (MetadataRecord metadataRecord : records) {
       if (metadataRecord instanceof MetadataRecord.ChangePartitions changePartitions) {
         for (MetadataRecord.PartitionChange change : changePartitions.changes()) {
-          changedCount++;
+          int partitionCount = Long.bitCount(change.getIndexMask());
+          changedCount += partitionCount;
           if (change.leaderId() == PartitionState.NO_LEADER) {
-            leaderlessCount++;
+            leaderlessCount += partitionCount;
           } else if (change.startsLeaderEpoch()) {
-            newLeaderCount++;
+            newLeaderCount += partitionCount;
           }
         }
       }

@@ -141,7 +141,7 @@ final class DecisionPipeline {
     pendingBytes += payload.length;
     voter.appendEntry(leaderEpoch, payload);
     progressListener.run();
-    PartitionChangeLog.logChanges(cause, delta);
+    PartitionChangeLog.logChanges(cause, records, delta);
     return true;
   }
 

@@ -84,12 +84,12 @@ final class LossSpreadMeter {
 
   private static Set<Integer> collectPeerIds(MetadataDelta delta) {
     Set<Integer> peerIds = new HashSet<>();
-    for (PartitionId partitionId : delta.changedPartitions()) {
-      for (int brokerId :
-          Objects.requireNonNull(delta.image().getPartition(partitionId)).replicas()) {
-        peerIds.add(brokerId);
-      }
-    }
+    delta.visitChangedGroups(
+        (_, group) -> {
+          for (int brokerId : group.state().replicas()) {
+            peerIds.add(brokerId);
+          }
+        });
     return peerIds;
   }
 }

@@ -1,5 +1,7 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.metadata.PartitionGroup;
+import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -25,10 +27,10 @@ final class PartitionChangeLog {
 
   private PartitionChangeLog() {}
 
-  static void logChanges(ChangeCause cause, MetadataDelta delta) {
+  static void logChanges(ChangeCause cause, List<MetadataRecord> records, MetadataDelta delta) {
     var counts = new PartitionChangeLog();
-    delta.visitChangedPartitions(
-        (_, _, previous, current) -> counts.countChange(previous, current));
+    delta.visitChangedGroups(counts::countChanges);
+    counts.leaderEpochCount = countLeaderEpochs(records);
     List<Integer> fencedIds = new ArrayList<>();
     for (int brokerId : delta.changedBrokerIds()) {
       if (isUnfenced(delta.previousImage().getBroker(brokerId))
@@ -50,12 +52,27 @@ final class PartitionChangeLog {
     }
   }
 
-  private void countChange(@Nullable PartitionState previous, PartitionState current) {
+  private static int countLeaderEpochs(List<MetadataRecord> records) {
+    int count = 0;
+    for (MetadataRecord record : records) {
+      if (record instanceof MetadataRecord.ChangePartitions changes) {
+        for (MetadataRecord.PartitionChange change : changes.changes()) {
+          count += change.startsLeaderEpoch() ? Long.bitCount(change.getIndexMask()) : 0;
+        }
+      } else if (record instanceof MetadataRecord.ChangeReplicas replacement) {
+        count += replacement.change().startsLeaderEpoch() ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
+  private void countChanges(@Nullable PartitionState previous, PartitionGroup group) {
     if (previous != null) {
-      leaderEpochCount += current.leaderEpoch() != previous.leaderEpoch() ? 1 : 0;
-      leaderCount += current.leaderId() != previous.leaderId() ? 1 : 0;
-      shrinkCount += hasIsrMemberOutside(previous, current) ? 1 : 0;
-      expansionCount += hasIsrMemberOutside(current, previous) ? 1 : 0;
+      PartitionState current = group.state();
+      int count = group.getPartitionCount();
+      leaderCount += current.leaderId() != previous.leaderId() ? count : 0;
+      shrinkCount += hasIsrMemberOutside(previous, current) ? count : 0;
+      expansionCount += hasIsrMemberOutside(current, previous) ? count : 0;
     }
   }
 

@@ -72,14 +72,11 @@ final class BrokerPartitionIndex {
     return createForBroker(indexedBrokerId);
   }
 
-  /**
-   * Returns whether a partition has a replica on an indexed broker in either version of its topic.
-   */
-  boolean coversPartition(
-      @Nullable TopicImage previousTopic, TopicImage topic, int partitionIndex) {
+  /** Returns a mask of the rows with a replica on an indexed broker in either version of a chunk. */
+  long findCoveredRows(PartitionChunk previousChunk, PartitionChunk chunk) {
     return indexedBrokerId == ALL_BROKERS
-        || topic.hasReplica(partitionIndex, indexedBrokerId)
-        || (previousTopic != null && previousTopic.hasReplica(partitionIndex, indexedBrokerId));
+        ? -1L
+        : chunk.findRowsOfBroker(indexedBrokerId) | previousChunk.findRowsOfBroker(indexedBrokerId);
   }
 
   private boolean coversBroker(int brokerId) {
@@ -102,23 +99,17 @@ final class BrokerPartitionIndex {
   }
 
   /** Returns the partitions of {@code brokerId} in {@code topics}, in ascending order. */
-  List<PartitionId> listPartitions(int brokerId, TopicTable topics) {
+  PartitionList listPartitions(int brokerId, TopicTable topics) {
     if (!coversBroker(brokerId)) {
       return createForBroker(brokerId).addTopics(topics).listPartitions(brokerId, topics);
     }
-    List<PartitionId> partitionIds = new ArrayList<>();
+    var partitions = new PartitionList.Builder();
     for (ChunkId chunkId :
         listLiveChunks(brokerId, entriesByBroker.getOrDefault(brokerId, Entries.NONE), topics)) {
-      int rowMask = findChunk(chunkId, topics).findRowsOfBroker(brokerId);
-      for (; rowMask != 0; rowMask &= rowMask - 1) {
-        partitionIds.add(
-            new PartitionId(
-                chunkId.topicId,
-                chunkId.chunkIndex * PartitionChunk.CAPACITY
-                    + Integer.numberOfTrailingZeros(rowMask)));
-      }
+      partitions.addRows(
+          chunkId.topicId, chunkId.chunkIndex, findChunk(chunkId, topics).findRowsOfBroker(brokerId));
     }
-    return partitionIds;
+    return partitions.buildList();
   }
 
   List<Integer> listBrokerIds(TopicTable topics) {

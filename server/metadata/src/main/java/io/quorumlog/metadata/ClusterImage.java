@@ -76,7 +76,7 @@ public interface ClusterImage {
    * Returns the partitions with a replica on {@code brokerId}, in ascending order and in time
    * proportional to their number.
    */
-  List<PartitionId> listPartitionsOfBroker(int brokerId);
+  PartitionList listPartitionsOfBroker(int brokerId);
 
   /** Returns the ids of the brokers that have a replica, registered or not, in ascending order. */
   List<Integer> listReplicaHolders();

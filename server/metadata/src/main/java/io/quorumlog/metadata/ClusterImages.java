@@ -62,7 +62,7 @@ public final class ClusterImages {
             BrokerRegistration.areEquivalent(
                 previous.getBroker(brokerId), image.getBroker(brokerId)));
 
-    List<PartitionId> changedPartitions = new ArrayList<>();
+    var changedPartitions = new PartitionList.Builder();
     List<UUID> reconfiguredTopicIds = new ArrayList<>();
     for (TopicImage topic :
         image.getTopics().stream().sorted(Comparator.comparing(TopicImage::getId)).toList()) {
@@ -70,15 +70,14 @@ public final class ClusterImages {
       if (topic.equals(previousTopic)) {
         continue;
       }
-      for (int index = 0; index < topic.getPartitionCount(); index++) {
-        if (!((ColumnarImage) image).brokerIndex.coversPartition(previousTopic, topic, index)) {
-          continue;
-        }
-        if (previousTopic == null
-            || index >= previousTopic.getPartitionCount()
-            || !previousTopic.getPartition(index).equals(topic.getPartition(index))) {
-          changedPartitions.add(new PartitionId(topic.getId(), index));
-        }
+      for (int index = 0; index < ((ColumnarTopic) topic).getChunkCount(); index++) {
+        PartitionChunk previousChunk = ColumnarTopic.findChunk(previousTopic, index);
+        PartitionChunk chunk = ColumnarTopic.findChunk(topic, index);
+        changedPartitions.addRows(
+            topic.getId(),
+            index,
+            chunk.findChangedRows(previousChunk)
+                & ((ColumnarImage) image).brokerIndex.findCoveredRows(previousChunk, chunk));
       }
       if (previousTopic != null && !previousTopic.getConfig().equals(topic.getConfig())) {
         reconfiguredTopicIds.add(topic.getId());
@@ -94,7 +93,7 @@ public final class ClusterImages {
         previous,
         image,
         List.copyOf(changedBrokerIds),
-        Collections.unmodifiableList(changedPartitions),
+        changedPartitions.buildList(),
         List.copyOf(reconfiguredTopicIds),
         deletedTopicIds);
   }

@@ -199,7 +199,7 @@ final class ColumnarImage implements ClusterImage {
   }
 
   @Override
-  public List<PartitionId> listPartitionsOfBroker(int brokerId) {
+  public PartitionList listPartitionsOfBroker(int brokerId) {
     return brokerIndex.listPartitions(brokerId, topics);
   }
 

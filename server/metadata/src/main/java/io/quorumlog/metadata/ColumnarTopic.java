@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -84,14 +85,40 @@ final class ColumnarTopic implements TopicImage {
   public List<Integer> listReassigningPartitions() {
     List<Integer> partitionIndexes = new ArrayList<>();
     for (int chunkIndex = 0; chunkIndex < getChunkCount(); chunkIndex++) {
-      PartitionChunk chunk = getChunk(chunkIndex);
-      for (int row = 0; chunk.hasReassignments() && row < chunk.getRowCount(); row++) {
-        if (chunk.getReassignment(row) != null) {
-          partitionIndexes.add(chunkIndex * PartitionChunk.CAPACITY + row);
-        }
+      for (long mask = getChunk(chunkIndex).findReassigningRows(); mask != 0; mask &= mask - 1) {
+        partitionIndexes.add(chunkIndex * PartitionChunk.CAPACITY + Long.numberOfTrailingZeros(mask));
       }
     }
     return partitionIndexes;
+  }
+
+  @Override
+  public List<PartitionGroup> listGroups() {
+    List<PartitionGroup> groups = new ArrayList<>();
+    for (int chunkIndex = 0; chunkIndex < getChunkCount(); chunkIndex++) {
+      addGroups(chunkIndex, PartitionChunk.computeRowMask(getChunk(chunkIndex).getRowCount()), groups);
+    }
+    return groups;
+  }
+
+  /** Divides the rows of {@code rowMask} by their states, in the order of each first row. */
+  void addGroups(int chunkIndex, long rowMask, List<PartitionGroup> groups) {
+    PartitionChunk chunk = getChunk(chunkIndex);
+    for (long remainingMask = rowMask; remainingMask != 0; ) {
+      int row = Long.numberOfTrailingZeros(remainingMask);
+      long groupMask = remainingMask & chunk.findEquivalentRows(row);
+      groups.add(
+          new PartitionGroup(
+              this, chunkIndex * PartitionChunk.CAPACITY + row, groupMask >>> row, chunk.getPartition(row)));
+      remainingMask &= ~groupMask;
+    }
+  }
+
+  /** Returns an empty chunk if {@code topic} is null or has no such chunk. */
+  static PartitionChunk findChunk(@Nullable TopicImage topic, int chunkIndex) {
+    return topic instanceof ColumnarTopic columns && chunkIndex < columns.getChunkCount()
+        ? columns.getChunk(chunkIndex)
+        : PartitionChunk.EMPTY;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -119,6 +146,10 @@ final class ColumnarTopic implements TopicImage {
     return pageIndex < pages.length && pages[pageIndex] == page;
   }
 
+  boolean sharesPage(int pageIndex, ColumnarTopic other) {
+    return other.holdsPage(pageIndex, pages[pageIndex]);
+  }
+
   /** Returns a new outer array. The pages in it are shared and must not be modified. */
   PartitionChunk[][] copyPageTable() {
     return pages.clone();
@@ -132,7 +163,7 @@ final class ColumnarTopic implements TopicImage {
             && isPinned == other.isPinned
             && partitionCount == other.partitionCount;
     for (int chunkIndex = 0; same && chunkIndex < getChunkCount(); chunkIndex++) {
-      same = getChunk(chunkIndex).hasSameContents(other.getChunk(chunkIndex));
+      same = getChunk(chunkIndex).findChangedRows(other.getChunk(chunkIndex)) == 0;
     }
     return same;
   }

@@ -66,7 +66,6 @@ final class ImageEditor {
       int previousSlot,
       @Nullable ColumnarTopic previousTopic,
       TopicEditor editor,
-      BitSet changedPartitionIndexes,
       BitSet reassignedChunkIndexes) {}
 
   ImageEditor(ColumnarImage previous, long endOffset) {
@@ -164,9 +163,7 @@ final class ImageEditor {
         edit.editor.changeReplicas(
             replacement, new LeaderEpochRule(minLeaderEpoch, features.level()));
         dropCommitBoundIfWritable(edit, replacement.change());
-        int partitionIndex = replacement.change().partitionIndex();
-        edit.changedPartitionIndexes.set(partitionIndex);
-        edit.reassignedChunkIndexes.set(partitionIndex / PartitionChunk.CAPACITY);
+        edit.reassignedChunkIndexes.set(replacement.change().partitionIndex() / PartitionChunk.CAPACITY);
       }
       case ChangePartitions changes -> changePartitions(changes);
     }
@@ -174,15 +171,22 @@ final class ImageEditor {
 
   private void changePartitions(ChangePartitions record) {
     TopicEdit edit = editTopic(record.topicId());
+    var epochRule = new LeaderEpochRule(minLeaderEpoch, features.level());
     for (PartitionChange change : record.changes()) {
-      edit.editor.changePartition(change, new LeaderEpochRule(minLeaderEpoch, features.level()));
-      if (change.leaderId() != PartitionState.NO_LEADER) {
-        recoveryStates =
-            recoveryStates.dropReplacedDisks(record.topicId(), change.partitionIndex());
+      edit.editor.changePartitions(change, epochRule);
+      if (recoveryStates.hasBoundsOrHistories()) {
+        for (PartitionChange part : change.splitByPartition()) {
+          updateRecoveryState(edit, part);
+        }
       }
-      dropCommitBoundIfWritable(edit, change);
-      edit.changedPartitionIndexes.set(change.partitionIndex());
     }
+  }
+
+  private void updateRecoveryState(TopicEdit edit, PartitionChange change) {
+    if (change.leaderId() != PartitionState.NO_LEADER) {
+      recoveryStates = recoveryStates.dropReplacedDisks(edit.topicId(), change.partitionIndex());
+    }
+    dropCommitBoundIfWritable(edit, change);
   }
 
   private void dropCommitBoundIfWritable(TopicEdit edit, PartitionChange change) {
@@ -193,7 +197,7 @@ final class ImageEditor {
 
   MetadataDelta buildDelta() {
     deletedTopics.values().forEach(topics::removeTopic);
-    List<PartitionId> changedPartitions = new ArrayList<>();
+    var changedPartitions = new PartitionList.Builder();
     List<UUID> reconfiguredTopicIds = new ArrayList<>();
     for (UUID topicId : listAffectedTopicIds()) {
       TopicEdit storedEdit = editedTopics.get(topicId);
@@ -201,13 +205,7 @@ final class ImageEditor {
       ColumnarTopic topic = edit.editor.buildTopic();
       ColumnarTopic previousTopic = edit.previousTopic;
       int previousPartitionCount = previousTopic == null ? 0 : previousTopic.getPartitionCount();
-      BitSet indexes = edit.changedPartitionIndexes;
-      indexes.set(previousPartitionCount, topic.getPartitionCount());
-      for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-        if (previous.brokerIndex.coversPartition(previousTopic, topic, index)) {
-          changedPartitions.add(new PartitionId(topic.getId(), index));
-        }
-      }
+      addChangedPartitions(previousTopic, topic, changedPartitions);
       if (previousTopic != null && !Objects.equals(previousTopic.getConfig(), topic.getConfig())) {
         reconfiguredTopicIds.add(topic.getId());
         if (topic.getConfig().minInSyncReplicas() < previousTopic.getConfig().minInSyncReplicas()) {
@@ -242,9 +240,27 @@ final class ImageEditor {
             security,
             features),
         listChangedBrokerIds(),
-        Collections.unmodifiableList(changedPartitions),
+        changedPartitions.buildList(),
         List.copyOf(reconfiguredTopicIds),
         List.copyOf(deletedTopics.keySet()));
+  }
+
+  /** Unchanged pages and chunks are the same objects in both versions of the topic. */
+  private void addChangedPartitions(
+      @Nullable ColumnarTopic previousTopic, ColumnarTopic topic, PartitionList.Builder partitions) {
+    for (int index = 0; index < topic.getChunkCount(); index++) {
+      if (previousTopic != null && topic.sharesPage(index / ColumnarTopic.CHUNKS_PER_PAGE, previousTopic)) {
+        index += ColumnarTopic.CHUNKS_PER_PAGE - 1;
+        continue;
+      }
+      PartitionChunk previousChunk = ColumnarTopic.findChunk(previousTopic, index);
+      PartitionChunk chunk = topic.getChunk(index);
+      long coveredMask =
+          chunk.equals(previousChunk) ? 0 : previous.brokerIndex.findCoveredRows(previousChunk, chunk);
+      if (coveredMask != 0) {
+        partitions.addRows(topic.getId(), index, coveredMask & chunk.findChangedRows(previousChunk));
+      }
+    }
   }
 
   private List<UUID> listAffectedTopicIds() {
@@ -359,7 +375,6 @@ final class ImageEditor {
                 topicId,
                 creation.name(),
                 getTopicConfigs().getConfig(creation.name(), creation.configOverrides())),
-            new BitSet(),
             new BitSet()));
   }
 
@@ -454,7 +469,7 @@ final class ImageEditor {
     if (haveDefaultsChanged) {
       applyDefaults(editor);
     }
-    return new TopicEdit(topicId, slot, topic, editor, new BitSet(), new BitSet());
+    return new TopicEdit(topicId, slot, topic, editor, new BitSet());
   }
 
   private InvariantViolationException createViolation(String problem) {

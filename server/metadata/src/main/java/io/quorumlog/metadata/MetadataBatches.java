@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.EnumCodes;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -128,22 +129,29 @@ public final class MetadataBatches {
       output.writeLong(change.isrMask());
       output.writeLong(change.elrMask());
       output.writeLong(change.unverifiedMask());
+      if (output.getLevel() >= FeatureLevels.GROUPS_PARTITIONS) {
+        output.writeLong(change.additionalMask());
+      } else if (change.additionalMask() != 0) {
+        throw new InvariantViolationException(
+            "%s needs a higher feature level than %d".formatted(change, output.getLevel()));
+      }
     }
   }
 
   private static List<PartitionChange> readChanges(PayloadReader input) {
-    int partitionCount = input.readLength();
-    List<PartitionChange> changes = new ArrayList<>(partitionCount);
-    while (changes.size() < partitionCount) {
+    int changeCount = input.readLength();
+    List<PartitionChange> changes = new ArrayList<>(changeCount);
+    while (changes.size() < changeCount) {
       int partitionIndex = input.readInt();
       int leaderId = input.readInt();
       boolean startsLeaderEpoch = input.readBoolean();
       int isrMask = input.readInt();
       int elrMask = input.readInt();
       int unverifiedMask = input.readInt();
+      long additionalMask = input.getLevel() >= FeatureLevels.GROUPS_PARTITIONS ? input.readLong() : 0;
       changes.add(
           new PartitionChange(
-              partitionIndex, leaderId, startsLeaderEpoch, isrMask, elrMask, unverifiedMask));
+              partitionIndex, leaderId, startsLeaderEpoch, isrMask, elrMask, unverifiedMask, additionalMask));
     }
     return changes;
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import java.util.ArrayList;
 import io.quorumlog.common.PartitionId;
 import java.util.List;
 import java.util.Objects;
@@ -23,32 +24,32 @@ public record MetadataDelta(
     List<PartitionId> changedPartitions,
     List<UUID> reconfiguredTopicIds,
     List<UUID> deletedTopicIds) {
-  /** Receives a changed partition. {@code previous} is null if it was created. */
-  public interface PartitionVisitor {
-    void visitPartition(
-        PartitionId partitionId,
-        TopicImage topic,
-        @Nullable PartitionState previous,
-        PartitionState current);
+  /** Receives changed partitions that had equivalent states before, and have such states now. */
+  public interface GroupVisitor {
+    /** {@code previous} is the earlier state of the first partition, or null if they are new. */
+    void visitGroup(@Nullable PartitionState previous, PartitionGroup group);
   }
 
-  /** Visits {@link #changedPartitions}. Those of a topic are adjacent, and share its lookups. */
-  public void visitChangedPartitions(PartitionVisitor visitor) {
-    TopicImage topic = null;
-    TopicImage previousTopic = null;
-    for (PartitionId partitionId : changedPartitions) {
-      if (topic == null || !topic.getId().equals(partitionId.topicId())) {
-        topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
-        previousTopic = previousImage.getTopic(partitionId.topicId());
+  /** Visits {@link #changedPartitions}. */
+  public void visitChangedGroups(GroupVisitor visitor) {
+    List<PartitionGroup> groups = new ArrayList<>();
+    for (PartitionList.ChunkRows rows : PartitionList.copyOf(changedPartitions).chunks) {
+      var topic = (ColumnarTopic) Objects.requireNonNull(image.getTopic(rows.topicId()));
+      PartitionChunk previousChunk =
+          ColumnarTopic.findChunk(previousImage.getTopic(rows.topicId()), rows.chunkIndex());
+      for (long remainingMask = rows.rowMask(); remainingMask != 0; ) {
+        int row = Long.numberOfTrailingZeros(remainingMask);
+        boolean isNew = row >= previousChunk.getRowCount();
+        long rowMask = isNew ? remainingMask : remainingMask & previousChunk.findEquivalentRows(row);
+        groups.clear();
+        topic.addGroups(rows.chunkIndex(), rowMask, groups);
+        for (PartitionGroup group : groups) {
+          visitor.visitGroup(
+              isNew ? null : previousChunk.getPartition(group.firstIndex() % PartitionChunk.CAPACITY),
+              group);
+        }
+        remainingMask &= ~rowMask;
       }
-      int index = partitionId.partitionIndex();
-      visitor.visitPartition(
-          partitionId,
-          topic,
-          previousTopic != null && index < previousTopic.getPartitionCount()
-              ? previousTopic.getPartition(index)
-              : null,
-          topic.getPartition(index));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import java.util.ArrayList;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.Since;
@@ -153,6 +154,9 @@ public sealed interface MetadataRecord {
   /**
    * A partition's next state. The partition epoch grows by one. If {@code startsLeaderEpoch}, the
    * leader epoch becomes {@link ClusterImage#getNextLeaderEpoch}.
+   *
+   * @param additionalMask bit i, up to 62, applies the same change to the partition {@code
+   *     partitionIndex + 1 + i}. It is 0 in {@link ChangeReplicas}.
    */
   record PartitionChange(
       int partitionIndex,
@@ -160,5 +164,37 @@ public sealed interface MetadataRecord {
       boolean startsLeaderEpoch,
       int isrMask,
       int elrMask,
-      int unverifiedMask) {}
+      int unverifiedMask,
+      @Since(7) long additionalMask) {
+    /** Creates the change of one partition. */
+    public PartitionChange(
+        int partitionIndex,
+        int leaderId,
+        boolean startsLeaderEpoch,
+        int isrMask,
+        int elrMask,
+        int unverifiedMask) {
+      this(partitionIndex, leaderId, startsLeaderEpoch, isrMask, elrMask, unverifiedMask, 0);
+    }
+
+    /** Returns a mask whose bit i selects the partition {@code partitionIndex + i}. */
+    public long getIndexMask() {
+      return (additionalMask << 1) | 1;
+    }
+
+    /** Returns the same change of other partitions. Bit 0 of {@code indexMask} must be set. */
+    public PartitionChange withPartitions(int firstIndex, long indexMask) {
+      return new PartitionChange(
+          firstIndex, leaderId, startsLeaderEpoch, isrMask, elrMask, unverifiedMask, indexMask >>> 1);
+    }
+
+    /** Returns one change for each of the partitions. */
+    public List<PartitionChange> splitByPartition() {
+      List<PartitionChange> changes = new ArrayList<>();
+      for (long mask = getIndexMask(); mask != 0; mask &= mask - 1) {
+        changes.add(withPartitions(partitionIndex + Long.numberOfTrailingZeros(mask), 1));
+      }
+      return changes;
+    }
+  }
 }

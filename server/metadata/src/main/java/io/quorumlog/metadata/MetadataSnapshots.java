@@ -22,7 +22,7 @@ import java.util.UUID;
 
 /**
  * The snapshot format: its feature level, a versioned header, then each topic's header followed by
- * its partitions as varints, then the credentials, ACLs and quotas. Equal contents give equal
+ * its {@link SnapshotPartitions}, then the credentials, ACLs and quotas. Equal contents give equal
  * bytes. The end offset and the checksum belong to the file that Raft writes around it.
  */
 public final class MetadataSnapshots {
@@ -71,10 +71,7 @@ public final class MetadataSnapshots {
           TOPIC_CODEC,
           new TopicHeader(topic.getId(), topic.getName(), topic.getConfig().overrides()));
       output.writeLong(topic.isPinned() ? 1 : 0);
-      output.writeLong(topic.getPartitionCount());
-      for (int index = 0; index < topic.getPartitionCount(); index++) {
-        writePartition(topic.getPartition(index), output);
-      }
+      SnapshotPartitions.writePartitions((ColumnarTopic) topic, output);
     }
     writeSecurity(image.getSecurity(), output);
   }
@@ -248,49 +245,7 @@ public final class MetadataSnapshots {
     if (input.readInt() != 0) {
       editor.pinTopic();
     }
-    List<PartitionState> rows = new ArrayList<>();
-    for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
-      rows.add(readPartition(input));
-      if (rows.size() == PartitionChunk.CAPACITY || remainingCount == 1) {
-        editor.appendPartitions(rows);
-        rows.clear();
-      }
-    }
+    SnapshotPartitions.readPartitions(input, editor);
     return editor.buildTopic();
-  }
-
-  private static void writePartition(PartitionState partition, PayloadWriter output) {
-    output.writeInts(partition.replicas());
-    output.writeLong(partition.leaderId());
-    output.writeLong(partition.leaderEpoch());
-    output.writeLong(partition.partitionEpoch());
-    output.writeLong(partition.isrMask());
-    output.writeLong(partition.elrMask());
-    output.writeLong(partition.unverifiedMask());
-    Reassignment reassignment = partition.reassignment();
-    output.writeLong(reassignment == null ? 0 : reassignment.originalCount());
-    if (reassignment != null) {
-      output.writeInts(reassignment.targetReplicas());
-    }
-  }
-
-  private static PartitionState readPartition(PayloadReader input) {
-    int[] replicas = input.readInts();
-    int leaderId = input.readInt();
-    int leaderEpoch = input.readInt();
-    int partitionEpoch = input.readInt();
-    int isrMask = input.readInt();
-    int elrMask = input.readInt();
-    int unverifiedMask = input.readInt();
-    int originalCount = input.readInt();
-    return new PartitionState(
-        replicas,
-        leaderId,
-        leaderEpoch,
-        partitionEpoch,
-        isrMask,
-        elrMask,
-        unverifiedMask,
-        originalCount == 0 ? null : new Reassignment(originalCount, input.readInts()));
   }
 }

@@ -5,138 +5,201 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Up to {@link #CAPACITY} consecutive partitions of a topic, in two primitive arrays: 28 bytes for
- * a partition with three replicas. Only the {@link TopicEditor} that created a chunk modifies it,
- * before the chunk is part of an image.
+ * Up to {@link #CAPACITY} consecutive partitions of a topic, called rows. Placement gives such
+ * partitions few distinct replica lists, and they fail and recover together. Each distinct
+ * assignment and leadership is therefore stored once, with a mask of its rows, and only the epochs
+ * are stored by row: 11 bytes per partition, or 29 if all have different replicas.
+ *
+ * <p>Only the {@link TopicEditor} that created a chunk modifies it, before it is part of an image.
  */
 final class PartitionChunk {
-  static final int CAPACITY = 32;
-  static final int NO_REPLICA = -1;
-  static final PartitionChunk EMPTY = new PartitionChunk(0, new int[0], null, new int[0]);
+  static final int CAPACITY = Long.SIZE;
+  static final PartitionChunk EMPTY = new Builder(0).buildChunk();
 
-  private static final int LEADER_EPOCH_FIELD = 0;
-  private static final int PARTITION_EPOCH_FIELD = 1;
-  private static final int ELR_AND_ISR_FIELD = 2;
-  private static final int LEADER_AND_UNVERIFIED_FIELD = 3;
-  private static final int FIELD_COUNT = 4;
-  private static final int MASK_BITS = PartitionState.MAX_REPLICA_COUNT;
-  private static final int FULL_MASK = (1 << MASK_BITS) - 1;
+  private static final int NO_REPLICA = -1;
 
-  /** The largest replica count in this chunk. Shorter rows are padded with {@link #NO_REPLICA}. */
+  // The positions of the four replica masks in a leadership.
+  private static final int ISR_SHIFT = 0;
+  private static final int ELR_SHIFT = PartitionState.MAX_REPLICA_COUNT;
+  private static final int UNVERIFIED_SHIFT = 2 * PartitionState.MAX_REPLICA_COUNT;
+  private static final int LEADER_SHIFT = 3 * PartitionState.MAX_REPLICA_COUNT;
+  private static final int FULL_MASK = (1 << PartitionState.MAX_REPLICA_COUNT) - 1;
+
+  /** The rows of each assignment. Shared by all versions that differ only in leadership. */
+  private final long[] assignmentRowMasks;
+
+  /** The largest replica count in this chunk. Shorter lists are padded with {@link #NO_REPLICA}. */
   private final int replicaStride;
 
-  /** Shared by all versions of the chunk that differ only in leadership. */
+  /** By assignment, and shared like {@link #assignmentRowMasks}. */
   private final int[] replicas;
 
-  /** By row, or null if no row is being reassigned. Shared like {@link #replicas}. */
+  /** By assignment, or null if no row is being reassigned. */
   private final @Nullable Reassignment @Nullable [] reassignments;
 
-  private final int[] fields;
+  /** Pairs of a row mask and a leadership, each distinct. The array is replaced, never modified. */
+  private long[] leaderships;
+
+  /** The leader epoch and the partition epoch of each row. */
+  private final int[] epochs;
 
   private PartitionChunk(
+      long[] assignmentRowMasks,
       int replicaStride,
       int[] replicas,
       @Nullable Reassignment @Nullable [] reassignments,
-      int[] fields) {
-    this.reassignments = reassignments;
+      long[] leaderships,
+      int[] epochs) {
+    this.assignmentRowMasks = assignmentRowMasks;
     this.replicaStride = replicaStride;
     this.replicas = replicas;
-    this.fields = fields;
+    this.reassignments = reassignments;
+    this.leaderships = leaderships;
+    this.epochs = epochs;
   }
 
   static PartitionChunk createChunk(List<PartitionState> partitions) {
-    int replicaStride = 0;
-    @Nullable Reassignment[] reassignments = null;
+    var builder = new Builder(partitions.size());
     for (int row = 0; row < partitions.size(); row++) {
-      PartitionState partition = partitions.get(row);
-      if (partition.reassignment() != null) {
-        reassignments = reassignments == null ? new Reassignment[partitions.size()] : reassignments;
-        reassignments[row] = partition.reassignment();
-      }
-      replicaStride = Math.max(replicaStride, partition.replicas().length);
+      PartitionState state = partitions.get(row);
+      builder.addRows(1L << row, state);
+      builder.setEpochs(row, state.leaderEpoch(), state.partitionEpoch());
     }
-    var chunk =
-        new PartitionChunk(
-            replicaStride,
-            new int[replicaStride * partitions.size()],
-            reassignments,
-            new int[FIELD_COUNT * partitions.size()]);
-    Arrays.fill(chunk.replicas, NO_REPLICA);
-    for (int row = 0; row < partitions.size(); row++) {
-      int[] brokerIds = partitions.get(row).replicas();
-      System.arraycopy(brokerIds, 0, chunk.replicas, row * replicaStride, brokerIds.length);
-      chunk.setLeadership(row, partitions.get(row));
-    }
-    return chunk;
+    return builder.buildChunk();
   }
 
-  PartitionChunk copyForLeadershipChange() {
-    return new PartitionChunk(replicaStride, replicas, reassignments, fields.clone());
-  }
-
-  @Nullable Reassignment getReassignment(int row) {
-    return reassignments == null ? null : reassignments[row];
-  }
-
-  boolean hasReassignments() {
-    return reassignments != null;
-  }
-
-  int getRowCount() {
-    return fields.length / FIELD_COUNT;
-  }
-
-  /**
-   * Stores everything except the replicas and the reassignment, which must equal those of {@code
-   * row}.
-   */
-  void setLeadership(int row, PartitionState state) {
-    int base = row * FIELD_COUNT;
-    fields[base + LEADER_EPOCH_FIELD] = state.leaderEpoch();
-    fields[base + PARTITION_EPOCH_FIELD] = state.partitionEpoch();
-    fields[base + ELR_AND_ISR_FIELD] = (state.elrMask() << MASK_BITS) | state.isrMask();
-    fields[base + LEADER_AND_UNVERIFIED_FIELD] =
-        (state.getReplicaBit(state.leaderId()) << MASK_BITS) | state.unverifiedMask();
+  /** Returns the mask of the rows below {@code rowCount}, which may exceed the capacity. */
+  static long computeRowMask(int rowCount) {
+    return rowCount <= 0 ? 0 : -1L >>> (CAPACITY - Math.min(rowCount, CAPACITY));
   }
 
   static boolean areMasksValid(int replicaCount, int isrMask, int formerMemberMask) {
     return (isrMask | formerMemberMask) >>> replicaCount == 0 && (isrMask & formerMemberMask) == 0;
   }
 
-  /** Returns false, with no effect, if {@code change} would violate an invariant of {@code row}. */
-  boolean tryApplyChange(int row, PartitionChange change, LeaderEpochRule epochRule) {
-    int replicaCount = 0;
-    int leaderBit = 0;
-    for (; replicaCount < replicaStride; replicaCount++) {
-      int brokerId = replicas[row * replicaStride + replicaCount];
-      if (brokerId == NO_REPLICA) {
-        break;
+  PartitionChunk copyForLeadershipChange() {
+    return new PartitionChunk(
+        assignmentRowMasks, replicaStride, replicas, reassignments, leaderships, epochs.clone());
+  }
+
+  int getRowCount() {
+    return epochs.length / 2;
+  }
+
+  int getLeaderEpoch(int row) {
+    return epochs[2 * row];
+  }
+
+  int getPartitionEpoch(int row) {
+    return epochs[2 * row + 1];
+  }
+
+  /**
+   * Applies {@code change} to the rows of {@code rowMask}. Returns false if it would violate an
+   * invariant of one, and this chunk must then be discarded.
+   */
+  boolean tryApplyChange(long rowMask, PartitionChange change, LeaderEpochRule epochRule) {
+    for (int assignment = 0; assignment < assignmentRowMasks.length; assignment++) {
+      long assignedMask = rowMask & assignmentRowMasks[assignment];
+      if (assignedMask != 0 && !tryChangeLeadership(assignment, assignedMask, change)) {
+        return false;
       }
-      leaderBit |= brokerId == change.leaderId() ? 1 << replicaCount : 0;
     }
-    int base = row * FIELD_COUNT;
-    boolean keepsLeader = leaderBit == fields[base + LEADER_AND_UNVERIFIED_FIELD] >>> MASK_BITS;
+    for (long remainingMask = rowMask; remainingMask != 0; remainingMask &= remainingMask - 1) {
+      int index = 2 * Long.numberOfTrailingZeros(remainingMask);
+      if (change.startsLeaderEpoch()) {
+        epochs[index] = epochRule.computeNextEpoch(epochs[index]);
+      }
+      epochs[index + 1]++;
+    }
+    return true;
+  }
+
+  private boolean tryChangeLeadership(int assignment, long rowMask, PartitionChange change) {
+    int replicaCount = countReplicas(assignment);
+    int leaderBit = 0;
+    for (int index = 0; index < replicaCount; index++) {
+      leaderBit |= replicas[assignment * replicaStride + index] == change.leaderId() ? 1 << index : 0;
+    }
+    boolean keepsLeader = true;
+    for (int index = 0; index < leaderships.length; index += 2) {
+      keepsLeader &=
+          (leaderships[index] & rowMask) == 0 || leaderships[index + 1] >>> LEADER_SHIFT == leaderBit;
+    }
     if ((leaderBit == 0 && change.leaderId() != PartitionState.NO_LEADER)
         || (!keepsLeader && !change.startsLeaderEpoch())
         || !areMasksValid(
             replicaCount, change.isrMask(), change.elrMask() | change.unverifiedMask())) {
       return false;
     }
-    if (change.startsLeaderEpoch()) {
-      fields[base + LEADER_EPOCH_FIELD] =
-          epochRule.computeNextEpoch(fields[base + LEADER_EPOCH_FIELD]);
-    }
-    fields[base + PARTITION_EPOCH_FIELD]++;
-    fields[base + ELR_AND_ISR_FIELD] = (change.elrMask() << MASK_BITS) | change.isrMask();
-    fields[base + LEADER_AND_UNVERIFIED_FIELD] = (leaderBit << MASK_BITS) | change.unverifiedMask();
+    leaderships =
+        replaceLeadership(
+            leaderships,
+            rowMask,
+            packLeadership(leaderBit, change.isrMask(), change.elrMask(), change.unverifiedMask()));
     return true;
   }
 
+  private static long packLeadership(long leaderBit, long isrMask, long elrMask, long unverifiedMask) {
+    return (leaderBit << LEADER_SHIFT)
+        | (isrMask << ISR_SHIFT)
+        | (elrMask << ELR_SHIFT)
+        | (unverifiedMask << UNVERIFIED_SHIFT);
+  }
+
+  private static long[] replaceLeadership(long[] previous, long rowMask, long leadership) {
+    long[] pairs = new long[previous.length + 2];
+    pairs[0] = rowMask;
+    pairs[1] = leadership;
+    int length = 2;
+    for (int index = 0; index < previous.length; index += 2) {
+      if (previous[index + 1] == leadership) {
+        pairs[0] |= previous[index];
+      } else if ((previous[index] & ~rowMask) != 0) {
+        pairs[length++] = previous[index] & ~rowMask;
+        pairs[length++] = previous[index + 1];
+      }
+    }
+    return length == pairs.length ? pairs : Arrays.copyOf(pairs, length);
+  }
+
+  private int findAssignment(int row) {
+    int assignment = 0;
+    while ((assignmentRowMasks[assignment] & (1L << row)) == 0) {
+      assignment++;
+    }
+    return assignment;
+  }
+
+  /** Returns the index of the pair of {@code row} in {@link #leaderships}. */
+  private int findLeadership(int row) {
+    int index = 0;
+    while ((leaderships[index] & (1L << row)) == 0) {
+      index += 2;
+    }
+    return index;
+  }
+
+  private int countReplicas(int assignment) {
+    int replicaCount = replicaStride;
+    while (replicas[assignment * replicaStride + replicaCount - 1] == NO_REPLICA) {
+      replicaCount--;
+    }
+    return replicaCount;
+  }
+
+  /** Returns the mask of the rows whose states differ from that of {@code row} only in epochs. */
+  long findEquivalentRows(int row) {
+    return assignmentRowMasks[findAssignment(row)] & leaderships[findLeadership(row)];
+  }
+
   boolean hasReplica(int row, int brokerId) {
-    for (int index = row * replicaStride; index < (row + 1) * replicaStride; index++) {
+    int startIndex = findAssignment(row) * replicaStride;
+    for (int index = startIndex; index < startIndex + replicaStride; index++) {
       if (replicas[index] == brokerId) {
         return true;
       }
@@ -145,41 +208,67 @@ final class PartitionChunk {
   }
 
   int getLeaderId(int row) {
-    int leaderBit = fields[row * FIELD_COUNT + LEADER_AND_UNVERIFIED_FIELD] >>> MASK_BITS;
+    return getLeaderId(findAssignment(row), leaderships[findLeadership(row) + 1]);
+  }
+
+  private int getLeaderId(int assignment, long leadership) {
+    long leaderBit = leadership >>> LEADER_SHIFT;
     return leaderBit == 0
         ? PartitionState.NO_LEADER
-        : replicas[row * replicaStride + Integer.numberOfTrailingZeros(leaderBit)];
+        : replicas[assignment * replicaStride + Long.numberOfTrailingZeros(leaderBit)];
   }
 
   PartitionState getPartition(int row) {
-    int startIndex = row * replicaStride;
-    int endIndex = startIndex + replicaStride;
-    while (replicas[endIndex - 1] == NO_REPLICA) {
-      endIndex--;
-    }
-    int base = row * FIELD_COUNT;
+    int assignment = findAssignment(row);
+    int startIndex = assignment * replicaStride;
+    long leadership = leaderships[findLeadership(row) + 1];
     return new PartitionState(
-        Arrays.copyOfRange(replicas, startIndex, endIndex),
-        getLeaderId(row),
-        fields[base + LEADER_EPOCH_FIELD],
-        fields[base + PARTITION_EPOCH_FIELD],
-        fields[base + ELR_AND_ISR_FIELD] & FULL_MASK,
-        fields[base + ELR_AND_ISR_FIELD] >>> MASK_BITS,
-        fields[base + LEADER_AND_UNVERIFIED_FIELD] & FULL_MASK,
-        getReassignment(row));
+        Arrays.copyOfRange(replicas, startIndex, startIndex + countReplicas(assignment)),
+        getLeaderId(assignment, leadership),
+        getLeaderEpoch(row),
+        getPartitionEpoch(row),
+        (int) (leadership >>> ISR_SHIFT) & FULL_MASK,
+        (int) (leadership >>> ELR_SHIFT) & FULL_MASK,
+        (int) (leadership >>> UNVERIFIED_SHIFT) & FULL_MASK,
+        reassignments == null ? null : reassignments[assignment]);
   }
 
-  /**
-   * Returns a mask with bit {@code row} set for each row that has a replica on {@code brokerId}.
-   */
-  int findRowsOfBroker(int brokerId) {
-    int rowMask = 0;
+  /** Returns the mask of the rows that have a replica on {@code brokerId}. */
+  long findRowsOfBroker(int brokerId) {
+    long rowMask = 0;
     for (int index = 0; index < replicas.length; index++) {
       if (replicas[index] == brokerId) {
-        rowMask |= 1 << (index / replicaStride);
+        rowMask |= assignmentRowMasks[index / replicaStride];
       }
     }
     return rowMask;
+  }
+
+  long findReassigningRows() {
+    long rowMask = 0;
+    for (int index = 0; reassignments != null && index < reassignments.length; index++) {
+      rowMask |= reassignments[index] == null ? 0 : assignmentRowMasks[index];
+    }
+    return rowMask;
+  }
+
+  /** Returns the mask of the rows that {@code previous} lacks, or has with another state. */
+  long findChangedRows(PartitionChunk previous) {
+    long commonMask = computeRowMask(Math.min(getRowCount(), previous.getRowCount()));
+    long changedMask = computeRowMask(getRowCount()) & ~commonMask;
+    for (int row = 0; row < Long.bitCount(commonMask); row++) {
+      if (getLeaderEpoch(row) != previous.getLeaderEpoch(row)
+          || getPartitionEpoch(row) != previous.getPartitionEpoch(row)) {
+        changedMask |= 1L << row;
+      }
+    }
+    for (long remainingMask = commonMask & ~changedMask; remainingMask != 0; ) {
+      int row = Long.numberOfTrailingZeros(remainingMask);
+      long rowMask = remainingMask & findEquivalentRows(row) & previous.findEquivalentRows(row);
+      changedMask |= getPartition(row).equals(previous.getPartition(row)) ? 0 : rowMask;
+      remainingMask &= ~rowMask;
+    }
+    return changedMask;
   }
 
   /** Returns each broker that has a replica in this chunk, once. */
@@ -189,9 +278,70 @@ final class PartitionChunk {
     return brokerIds.toIntArray();
   }
 
-  boolean hasSameContents(PartitionChunk other) {
-    return Arrays.equals(fields, other.fields)
-        && Arrays.equals(replicas, other.replicas)
-        && Arrays.equals(reassignments, other.reassignments);
+  /** Creates one chunk. Each of its rows must be added exactly once, with a valid state. */
+  static final class Builder {
+    private final PartitionState[] assignments;
+    private final long[] assignmentRowMasks;
+    private final int[] epochs;
+    private int assignmentCount;
+    private long[] leaderships = new long[0];
+
+    Builder(int rowCount) {
+      assignments = new PartitionState[rowCount];
+      assignmentRowMasks = new long[rowCount];
+      epochs = new int[2 * rowCount];
+    }
+
+    /** Ignores the epochs of {@code state}. */
+    void addRows(long rowMask, PartitionState state) {
+      int index = 0;
+      while (index < assignmentCount
+          && !(Arrays.equals(assignments[index].replicas(), state.replicas())
+              && Objects.equals(assignments[index].reassignment(), state.reassignment()))) {
+        index++;
+      }
+      assignmentCount = Math.max(assignmentCount, index + 1);
+      assignments[index] = state;
+      assignmentRowMasks[index] |= rowMask;
+      leaderships =
+          replaceLeadership(
+              leaderships,
+              rowMask,
+              packLeadership(
+                  state.getReplicaBit(state.leaderId()),
+                  state.isrMask(),
+                  state.elrMask(),
+                  state.unverifiedMask()));
+    }
+
+    void setEpochs(int row, int leaderEpoch, int partitionEpoch) {
+      epochs[2 * row] = leaderEpoch;
+      epochs[2 * row + 1] = partitionEpoch;
+    }
+
+    PartitionChunk buildChunk() {
+      int replicaStride = 0;
+      @Nullable Reassignment[] reassignments = null;
+      for (int index = 0; index < assignmentCount; index++) {
+        if (assignments[index].reassignment() != null) {
+          reassignments = reassignments == null ? new Reassignment[assignmentCount] : reassignments;
+          reassignments[index] = assignments[index].reassignment();
+        }
+        replicaStride = Math.max(replicaStride, assignments[index].replicas().length);
+      }
+      int[] replicas = new int[replicaStride * assignmentCount];
+      Arrays.fill(replicas, NO_REPLICA);
+      for (int index = 0; index < assignmentCount; index++) {
+        int[] brokerIds = assignments[index].replicas();
+        System.arraycopy(brokerIds, 0, replicas, index * replicaStride, brokerIds.length);
+      }
+      return new PartitionChunk(
+          Arrays.copyOf(assignmentRowMasks, assignmentCount),
+          replicaStride,
+          replicas,
+          reassignments,
+          leaderships,
+          epochs);
+    }
   }
 }

@@ -64,6 +64,11 @@ public final class RecoveryStates {
         : replaceHistories(List.of(history.withReplacedDisks(List.of())));
   }
 
+  /** Returns whether a change of a partition can end a commit bound or a replaced disk. */
+  boolean hasBoundsOrHistories() {
+    return hasCommitBounds() || !nonEmptyHistories.isEmpty();
+  }
+
   boolean hasCommitBounds() {
     return commitBoundCount > 0;
   }

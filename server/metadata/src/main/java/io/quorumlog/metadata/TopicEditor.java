@@ -67,20 +67,35 @@ final class TopicEditor {
     }
   }
 
-  /** Works on the columns, because every node runs this for each change in the cluster. */
-  void changePartition(PartitionChange change, LeaderEpochRule epochRule) {
+  /** Appends a chunk whose states have passed {@link #checkPartition}, after only full chunks. */
+  void appendChunk(PartitionChunk chunk) {
+    setChunk(partitionCount / PartitionChunk.CAPACITY, chunk);
+    partitionCount += chunk.getRowCount();
+  }
+
+  /** Works on the masks, because every node runs this for each change in the cluster. */
+  void changePartitions(PartitionChange change, LeaderEpochRule epochRule) {
     checkIndex(change);
     int chunkIndex = change.partitionIndex() / PartitionChunk.CAPACITY;
     int row = change.partitionIndex() % PartitionChunk.CAPACITY;
+    changeRows(chunkIndex, change.getIndexMask() << row, change, epochRule);
+    long nextChunkMask = change.additionalMask() >>> (PartitionChunk.CAPACITY - 1 - row);
+    if (nextChunkMask != 0) {
+      changeRows(chunkIndex + 1, nextChunkMask, change, epochRule);
+    }
+  }
+
+  private void changeRows(
+      int chunkIndex, long rowMask, PartitionChange change, LeaderEpochRule epochRule) {
     PartitionChunk chunk = getChunk(chunkIndex);
     if (original.holdsChunk(chunkIndex, chunk)) {
       chunk = chunk.copyForLeadershipChange();
       setChunk(chunkIndex, chunk);
     }
-    if (!chunk.tryApplyChange(row, change, epochRule)) {
+    if (!chunk.tryApplyChange(rowMask, change, epochRule)) {
       throw new InvariantViolationException(
           "%s is invalid for %s in topic %s: a new leader needs a new leader epoch, the leader and the masks must be within the replicas, and the ISR disjoint from the other masks"
-              .formatted(change, chunk.getPartition(row), name));
+              .formatted(change, chunk.getPartition(Long.numberOfTrailingZeros(rowMask)), name));
     }
   }
 
@@ -92,6 +107,10 @@ final class TopicEditor {
 
   void changeReplicas(ChangeReplicas record, LeaderEpochRule epochRule) {
     PartitionChange change = record.change();
+    if (change.additionalMask() != 0) {
+      throw new InvariantViolationException(
+          "%s changes the replicas of several partitions of topic %s".formatted(change, name));
+    }
     PartitionState next =
         computeNextState(
             getPartition(change), record.replicas(), record.reassignment(), change, epochRule);
@@ -111,7 +130,10 @@ final class TopicEditor {
 
   private void checkIndex(PartitionChange change) {
     int partitionIndex = change.partitionIndex();
-    if (partitionIndex < 0 || partitionIndex >= partitionCount) {
+    if (partitionIndex < 0
+        || change.additionalMask() < 0
+        || (change.getIndexMask() & ~PartitionChunk.computeRowMask(partitionCount - partitionIndex))
+            != 0) {
       throw new InvariantViolationException(
           "%s is outside partitionCount=%d of topic %s".formatted(change, partitionCount, name));
     }
@@ -171,7 +193,7 @@ final class TopicEditor {
     pages[pageIndex][slot] = chunk;
   }
 
-  private void checkPartition(int partitionIndex, PartitionState state) {
+  void checkPartition(int partitionIndex, PartitionState state) {
     int[] replicas = state.replicas();
     boolean valid = replicas.length >= 1 && replicas.length <= PartitionState.MAX_REPLICA_COUNT;
     for (int index = 0; valid && index < replicas.length; index++) {

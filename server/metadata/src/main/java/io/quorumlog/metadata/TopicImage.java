@@ -24,6 +24,9 @@ public interface TopicImage {
   /** Builds the state of an existing partition from the columns. */
   PartitionState getPartition(int partitionIndex);
 
+  /** Divides all partitions by their states. */
+  List<PartitionGroup> listGroups();
+
   /** Returns the leader of an existing partition without allocating. */
   int getLeaderId(int partitionIndex);
 

@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
@@ -139,6 +140,66 @@ class ClusterImagePropertiesTest {
       }
       image = delta.image();
     }
+  }
+
+  @Property(tries = 20, shrinking = ShrinkingMode.OFF)
+  void groupedSnapshotKeepsEveryPartition(@ForAll long seed) {
+    var history = new RandomHistory(seed);
+    ClusterImage image = ClusterImages.createEmpty();
+    for (int offset = 0; offset < BATCH_COUNT; offset++) {
+      image = applyPayload(image, MetadataBatches.encode(history.generateBatch())).image();
+    }
+    var upgrade = new MetadataRecord.SetFeatureLevel(FeatureLevels.GROUPS_PARTITIONS);
+    byte[] snapshot = MetadataSnapshots.encode(image.applyRecords(1, List.of(upgrade)).image());
+
+    ClusterImage decoded = MetadataSnapshots.decode(1, snapshot, ClusterImages.createEmpty());
+
+    history.expectedPartitions.forEach(
+        (topicId, states) ->
+            assertThat(IntStream.range(0, states.size()).mapToObj(decoded.getTopic(topicId)::getPartition))
+                .containsExactlyElementsOf(states));
+    assertThat(MetadataSnapshots.encode(decoded)).isEqualTo(snapshot);
+  }
+
+  @Property(tries = 20, shrinking = ShrinkingMode.OFF)
+  void groupsOfDeltaDescribeEachChangedPartitionOnce(@ForAll long seed) {
+    var history = new RandomHistory(seed);
+    ClusterImage image = ClusterImages.createEmpty();
+    for (int offset = 0; offset < BATCH_COUNT; offset++) {
+      MetadataDelta delta = applyPayload(image, MetadataBatches.encode(history.generateBatch()));
+      List<PartitionId> visitedIds = new ArrayList<>();
+      delta.visitChangedGroups(
+          (previous, group) -> {
+            assertThat(previous).isEqualTo(delta.previousImage().getPartition(group.getFirstId()));
+            assertThat(group.state()).isEqualTo(delta.image().getPartition(group.getFirstId()));
+            for (PartitionId id : group.listPartitionIds()) {
+              assertThat(clearEpochs(delta.previousImage().getPartition(id))).isEqualTo(clearEpochs(previous));
+              assertThat(clearEpochs(delta.image().getPartition(id))).isEqualTo(clearEpochs(group.state()));
+              visitedIds.add(id);
+            }
+          });
+
+      List<PartitionId> expectedIds = new ArrayList<>();
+      history.expectedPartitions.forEach(
+          (topicId, states) ->
+              IntStream.range(0, states.size())
+                  .mapToObj(index -> new PartitionId(topicId, index))
+                  .filter(id -> !states.get(id.partitionIndex()).equals(delta.previousImage().getPartition(id)))
+                  .forEach(expectedIds::add));
+      List<PartitionId> changedIds = delta.changedPartitions();
+      assertThat(changedIds).isEqualTo(expectedIds);
+      assertThat(IntStream.range(0, changedIds.size()).mapToObj(changedIds::get).toList()).isEqualTo(expectedIds);
+      assertThat(visitedIds).hasSameSizeAs(expectedIds);
+      assertThat(new HashSet<>(visitedIds)).isEqualTo(new HashSet<>(expectedIds));
+      image = delta.image();
+    }
+  }
+
+  private static @Nullable PartitionState clearEpochs(@Nullable PartitionState state) {
+    return state == null
+        ? null
+        : new PartitionState(
+            state.replicas(), state.leaderId(), 0, 0, state.isrMask(), state.elrMask(), state.unverifiedMask(), state.reassignment());
   }
 
   @Property(tries = 100, shrinking = ShrinkingMode.OFF)

@@ -120,10 +120,14 @@ final class RandomHistory {
 
   private MetadataRecord generatePartitions(UUID topicId) {
     List<NewPartition> partitions = new ArrayList<>();
+    // Placement repeats few replica lists, and explicit assignments need not.
+    boolean repeatsReplicas = random.nextBoolean();
     // The large size crosses a page boundary.
-    for (int count = 1 + random.nextInt(random.nextInt(40) == 0 ? 4_500 : 40); count > 0; count--) {
+    for (int count = 1 + random.nextInt(random.nextInt(40) == 0 ? 4_500 : 100); count > 0; count--) {
       int[] replicas =
-          random.ints(0, BROKER_COUNT).distinct().limit(random.nextInt(1, 5)).toArray();
+          repeatsReplicas && partitions.size() >= 3
+              ? partitions.get(random.nextInt(3)).replicas()
+              : random.ints(0, BROKER_COUNT).distinct().limit(random.nextInt(1, 5)).toArray();
       partitions.add(new NewPartition(replicas, replicas[0], 1));
       int elrMask = minIsrs.get(topicId) > 1 ? (1 << replicas.length) - 2 : 0;
       expectedPartitions
@@ -149,18 +153,30 @@ final class RandomHistory {
       // A restarted ELR member is also unverified.
       masks[2] |= masks[1] & random.nextInt();
       boolean startsEpoch = leaderId != state.leaderId() || random.nextBoolean();
-      changes.add(new PartitionChange(index, leaderId, startsEpoch, masks[0], masks[1], masks[2]));
-      states.set(
-          index,
-          new PartitionState(
-              state.replicas(),
-              leaderId,
-              state.leaderEpoch() + (startsEpoch ? 1 : 0),
-              state.partitionEpoch() + 1,
-              masks[0],
-              masks[1],
-              masks[2],
-              state.reassignment()));
+      long indexMask = 0;
+      for (int offset = 0; offset < Math.min(Long.SIZE, states.size() - index); offset++) {
+        PartitionState other = states.get(index + offset);
+        boolean isValid =
+            other.replicas().length >= state.replicas().length
+                && (leaderId == PartitionState.NO_LEADER || other.getReplicaBit(leaderId) != 0)
+                && (startsEpoch || other.leaderId() == leaderId);
+        if (offset == 0 || (isValid && random.nextBoolean())) {
+          indexMask |= 1L << offset;
+          states.set(
+              index + offset,
+              new PartitionState(
+                  other.replicas(),
+                  leaderId,
+                  other.leaderEpoch() + (startsEpoch ? 1 : 0),
+                  other.partitionEpoch() + 1,
+                  masks[0],
+                  masks[1],
+                  masks[2],
+                  other.reassignment()));
+        }
+      }
+      changes.add(
+          new PartitionChange(index, leaderId, startsEpoch, masks[0], masks[1], masks[2], indexMask >>> 1));
     }
     return new ChangePartitions(topicId, changes);
   }

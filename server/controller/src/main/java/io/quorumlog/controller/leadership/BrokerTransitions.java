@@ -1,5 +1,7 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.metadata.PartitionList;
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
@@ -35,7 +37,7 @@ public final class BrokerTransitions {
   private final ClusterImage image;
   private final ChangeBatch batch;
   private final LeaderSelector selector;
-  private final Int2ObjectMap<List<PartitionId>> partitionsByChangedBrokerId =
+  private final Int2ObjectMap<PartitionList> partitionsByChangedBrokerId =
       new Int2ObjectAVLTreeMap<>();
   private int replicaCount;
 
@@ -143,19 +145,14 @@ public final class BrokerTransitions {
     return buildRecords(() -> {});
   }
 
-  /** Like {@link #buildRecords()}, and runs {@code progressListener} before each topic. */
+  /** Like {@link #buildRecords()}, and runs {@code progressListener} before each broker. */
   public List<MetadataRecord> buildRecords(Runnable progressListener) {
     IntSet visitedBrokerIds = new IntOpenHashSet();
-    TopicImage topic = null;
     for (int brokerId : partitionsByChangedBrokerId.keySet()) {
-      for (PartitionId partitionId : partitionsByChangedBrokerId.get(brokerId)) {
-        if (topic == null || !topic.getId().equals(partitionId.topicId())) {
-          topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
-          progressListener.run();
-        }
-        PartitionState state = topic.getPartition(partitionId.partitionIndex());
-        if (computeMask(state, visitedBrokerIds) == 0) {
-          updatePartition(partitionId, state);
+      progressListener.run();
+      for (PartitionGroup group : partitionsByChangedBrokerId.get(brokerId).listGroups(image)) {
+        if (computeMask(group.state(), visitedBrokerIds) == 0) {
+          restrictToActive(group);
         }
       }
       visitedBrokerIds.add(brokerId);
@@ -167,7 +164,7 @@ public final class BrokerTransitions {
   }
 
   private void recordState(int brokerId, State state) {
-    List<PartitionId> partitionIds = image.listPartitionsOfBroker(brokerId);
+    PartitionList partitionIds = image.listPartitionsOfBroker(brokerId);
     partitionsByChangedBrokerId.put(brokerId, partitionIds);
     replicaCount += partitionIds.size();
     if (state == State.ACTIVE) {
@@ -177,11 +174,33 @@ public final class BrokerTransitions {
     }
   }
 
-  private void updatePartition(PartitionId partitionId, PartitionState state) {
-    int partitionIndex = partitionId.partitionIndex();
-    PartitionChange change =
-        PartitionTransitions.restrictToActive(
-            partitionIndex, state, computeMask(state, activeBrokerIds), selector);
+  /**
+   * Removes the inactive brokers from the ISR, and replaces the leader if it is one of them. With an
+   * empty ISR, {@link RecoveryRule} takes over.
+   */
+  private void restrictToActive(PartitionGroup group) {
+    PartitionState state = group.state();
+    int activeMask = computeMask(state, activeBrokerIds);
+    int isrMask = state.isrMask() & activeMask;
+    if ((isrMask & state.getReplicaBit(state.leaderId())) != 0) {
+      updateGroup(group, state.leaderId(), isrMask);
+    } else if (isrMask == 0) {
+      updateGroup(group, PartitionState.NO_LEADER, 0);
+    } else {
+      int[] candidateIds = state.selectReplicas(isrMask);
+      long[] indexMasks = selector.distributeLeaderships(candidateIds, group.indexMask());
+      for (int index = 0; index < candidateIds.length; index++) {
+        if (indexMasks[index] != 0) {
+          updateGroup(group.selectPartitions(indexMasks[index]), candidateIds[index], isrMask);
+        }
+      }
+    }
+  }
+
+  private void updateGroup(PartitionGroup group, int leaderId, int isrMask) {
+    PartitionId partitionId = group.getFirstId();
+    PartitionState state = group.state();
+    PartitionChange change = PartitionTransitions.changeIsr(group.firstIndex(), state, leaderId, isrMask);
     if (canReleaseElr(partitionId, state, change)) {
       change = PartitionTransitions.releaseElr(change, change.elrMask());
     }
@@ -192,10 +211,19 @@ public final class BrokerTransitions {
       change = PartitionTransitions.removeCandidates(change, state.getReplicaBit(brokerId));
     }
     if (diskExchange != null && state.leaderId() == PartitionState.NO_LEADER) {
-      change = applyDiskExchange(diskExchange, partitionId, state, change);
+      // Each partition has its own history.
+      for (long mask = group.indexMask(); mask != 0; mask &= mask - 1) {
+        PartitionGroup part = group.selectPartitions(Long.lowestOneBit(mask));
+        addChange(part, applyDiskExchange(diskExchange, part.getFirstId(), state, change));
+      }
+    } else {
+      addChange(group, change);
     }
-    if (!PartitionTransitions.keepsState(change, state)) {
-      batch.addChange(partitionId, change);
+  }
+
+  private void addChange(PartitionGroup group, PartitionChange change) {
+    if (!PartitionTransitions.keepsState(change, group.state())) {
+      batch.addChange(group, change);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.leadership.PartitionTracker.LastChange;
 import io.quorumlog.metadata.PartitionState;
@@ -32,26 +33,29 @@ final class FailbackCandidates {
     return laggingCounts.get(brokerId);
   }
 
-  void addPartition(PartitionId partitionId, PartitionState state, LastChange lastChange) {
-    if (isCandidate(state)) {
-      candidatesByBrokerId
-          .computeIfAbsent(state.replicas()[0], _ -> new LinkedHashMap<>())
-          .put(partitionId, lastChange);
+  void addGroup(PartitionGroup group, long endOffset, long nowNanos) {
+    if (isCandidate(group.state())) {
+      Map<PartitionId, LastChange> candidates =
+          candidatesByBrokerId.computeIfAbsent(group.state().replicas()[0], _ -> new LinkedHashMap<>());
+      for (PartitionId partitionId : group.listPartitionIds()) {
+        int partitionEpoch = group.topic().getPartition(partitionId.partitionIndex()).partitionEpoch();
+        candidates.put(partitionId, new LastChange(partitionEpoch, endOffset, nowNanos));
+      }
     }
-    changeLaggingCounts(state, 1);
+    changeLaggingCounts(group.state(), group.getPartitionCount());
   }
 
-  /** {@code state} is the one with which the partition was added. */
-  void removePartition(PartitionId partitionId, PartitionState state) {
+  /** {@code state} is the one with which the partitions were added. */
+  void removeGroup(PartitionGroup group, PartitionState state) {
     if (isCandidate(state)) {
       candidatesByBrokerId.computeIfPresent(
           state.replicas()[0],
           (_, candidates) -> {
-            candidates.remove(partitionId);
+            group.listPartitionIds().forEach(candidates::remove);
             return candidates.isEmpty() ? null : candidates;
           });
     }
-    changeLaggingCounts(state, -1);
+    changeLaggingCounts(state, -group.getPartitionCount());
   }
 
   private static boolean isCandidate(PartitionState state) {

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ final class LeaderSelector {
 
   private final Set<Integer> fullBrokerIds;
   private final IntUnaryOperator leaderCounts;
-  private final Map<Integer, Integer> addedCounts = new HashMap<>();
+  private final Int2IntOpenHashMap addedCounts = new Int2IntOpenHashMap();
 
   /**
    * Starts from {@code leaderCounts}, which maps a broker id to the number of partitions that it
@@ -32,19 +33,41 @@ final class LeaderSelector {
    * Returns a broker of {@code candidateMask}, or {@link PartitionState#NO_LEADER} if it is empty.
    */
   int selectLeader(PartitionState state, int candidateMask) {
-    int leaderId = PartitionState.NO_LEADER;
-    int lowestCount = Integer.MAX_VALUE;
-    for (int brokerId : state.selectReplicas(candidateMask)) {
-      int leaderCount =
-          leaderCounts.applyAsInt(brokerId)
-              + addedCounts.getOrDefault(brokerId, 0)
-              + (fullBrokerIds.contains(brokerId) ? FULL_DISK_PENALTY : 0);
-      if (leaderCount < lowestCount) {
-        leaderId = brokerId;
-        lowestCount = leaderCount;
+    int[] candidateIds = state.selectReplicas(candidateMask);
+    long[] indexMasks = distributeLeaderships(candidateIds, 1);
+    for (int index = 0; index < candidateIds.length; index++) {
+      if (indexMasks[index] != 0) {
+        return candidateIds[index];
       }
     }
-    addedCounts.merge(leaderId, 1, Integer::sum);
-    return leaderId;
+    return PartitionState.NO_LEADER;
+  }
+
+  /**
+   * Chooses a leader for each bit of {@code indexMask}, and returns the bits of each of {@code
+   * candidateIds}.
+   */
+  long[] distributeLeaderships(int[] candidateIds, long indexMask) {
+    int[] counts = new int[candidateIds.length];
+    for (int index = 0; index < counts.length; index++) {
+      int brokerId = candidateIds[index];
+      counts[index] =
+          leaderCounts.applyAsInt(brokerId)
+              + addedCounts.get(brokerId)
+              + (fullBrokerIds.contains(brokerId) ? FULL_DISK_PENALTY : 0);
+    }
+    long[] indexMasks = new long[candidateIds.length];
+    for (long mask = indexMask; mask != 0 && counts.length > 0; mask &= mask - 1) {
+      int lowestIndex = 0;
+      for (int index = 1; index < counts.length; index++) {
+        lowestIndex = counts[index] < counts[lowestIndex] ? index : lowestIndex;
+      }
+      counts[lowestIndex]++;
+      indexMasks[lowestIndex] |= Long.lowestOneBit(mask);
+    }
+    for (int index = 0; index < counts.length; index++) {
+      addedCounts.addTo(candidateIds[index], Long.bitCount(indexMasks[index]));
+    }
+    return indexMasks;
   }
 }

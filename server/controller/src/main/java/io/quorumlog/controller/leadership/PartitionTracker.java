@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.metadata.ClusterImage;
@@ -35,25 +36,17 @@ public final class PartitionTracker {
     for (UUID topicId : delta.deletedTopicIds()) {
       TopicImage topic = Objects.requireNonNull(delta.previousImage().getTopic(topicId));
       placementLoad.countTopic(topic, -1);
-      for (int partitionIndex = 0; partitionIndex < topic.getPartitionCount(); partitionIndex++) {
-        removePartition(
-            new PartitionId(topicId, partitionIndex), topic.getPartition(partitionIndex));
-      }
+      topic.listGroups().forEach(group -> removeGroup(group, group.state()));
     }
-    long endOffset = delta.image().getEndOffset();
-    delta.visitChangedPartitions(
-        (partitionId, topic, previous, state) -> {
-          placementLoad.applyChange(previous, state);
+    delta.visitChangedGroups(
+        (previous, group) -> {
+          placementLoad.applyChange(previous, group);
           if (previous != null) {
-            removePartition(partitionId, previous);
+            removeGroup(group, previous);
           }
-          addPartition(
-              partitionId,
-              topic,
-              state,
-              new LastChange(state.partitionEpoch(), endOffset, nowNanos));
-          if (state.reassignment() != null) {
-            trackReassignment(delta.image(), partitionId, nowNanos);
+          addGroup(group, delta.image().getEndOffset(), nowNanos);
+          if (group.state().reassignment() != null) {
+            group.listPartitionIds().forEach(id -> trackReassignment(delta.image(), id, nowNanos));
           }
         });
     for (UUID topicId : delta.reconfiguredTopicIds()) {
@@ -123,32 +116,32 @@ public final class PartitionTracker {
         && state.countNodes(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state);
   }
 
-  private void addPartition(
-      PartitionId partitionId, TopicImage topic, PartitionState state, LastChange lastChange) {
+  private void addGroup(PartitionGroup group, long endOffset, long nowNanos) {
+    PartitionState state = group.state();
     if (state.leaderId() == PartitionState.NO_LEADER) {
-      leaderlessPartitions.add(partitionId);
+      leaderlessPartitions.addAll(group.listPartitionIds());
       return;
     }
-    leaderCounts.addTo(state.leaderId(), 1);
-    if (isSuspended(topic, state)) {
-      suspendedPartitions.add(partitionId);
+    leaderCounts.addTo(state.leaderId(), group.getPartitionCount());
+    if (isSuspended(group.topic(), state)) {
+      suspendedPartitions.addAll(group.listPartitionIds());
     }
-    failbackCandidates.addPartition(partitionId, state, lastChange);
+    failbackCandidates.addGroup(group, endOffset, nowNanos);
   }
 
-  /** {@code state} is the one with which the partition was added. */
-  private void removePartition(PartitionId partitionId, PartitionState state) {
+  /** {@code state} is the one with which the partitions were added. */
+  private void removeGroup(PartitionGroup group, PartitionState state) {
     if (state.leaderId() == PartitionState.NO_LEADER) {
-      leaderlessPartitions.remove(partitionId);
+      group.listPartitionIds().forEach(leaderlessPartitions::remove);
       return;
     }
-    leaderCounts.addTo(state.leaderId(), -1);
-    if (state.elrMask() != 0) {
-      suspendedPartitions.remove(partitionId);
+    leaderCounts.addTo(state.leaderId(), -group.getPartitionCount());
+    if (state.elrMask() != 0 && !suspendedPartitions.isEmpty()) {
+      group.listPartitionIds().forEach(suspendedPartitions::remove);
     }
-    failbackCandidates.removePartition(partitionId, state);
+    failbackCandidates.removeGroup(group, state);
     if (state.reassignment() != null) {
-      completableReassignments.remove(partitionId);
+      group.listPartitionIds().forEach(completableReassignments::remove);
     }
   }
 }

@@ -33,20 +33,6 @@ final class PartitionTransitions {
         change, change.elrMask() & ~releasedMask, change.unverifiedMask() | releasedMask);
   }
 
-  /**
-   * Removes the replicas outside {@code activeMask} from the ISR, and replaces the leader if it is
-   * one of them. With an empty ISR, {@link RecoveryRule} takes over.
-   */
-  static PartitionChange restrictToActive(
-      int partitionIndex, PartitionState state, int activeMask, LeaderSelector selector) {
-    int isrMask = state.isrMask() & activeMask;
-    int leaderId = state.leaderId();
-    if ((isrMask & state.getReplicaBit(leaderId)) == 0) {
-      leaderId = selector.selectLeader(state, isrMask);
-    }
-    return changeIsr(partitionIndex, state, leaderId, isrMask);
-  }
-
   /** Withdraws the trust in a replica outside the ISR that has restarted without a proof. */
   static PartitionChange markRestarted(PartitionChange change, int replicaBit) {
     return withCandidates(

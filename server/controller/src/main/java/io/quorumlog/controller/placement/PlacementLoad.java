@@ -1,5 +1,6 @@
 package io.quorumlog.controller.placement;
 
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -54,19 +55,21 @@ public final class PlacementLoad {
     return copy;
   }
 
-  /** Follows the target replicas of one partition. {@code previous} is null if it is new. */
-  public void applyChange(@Nullable PartitionState previous, PartitionState current) {
+  /** Follows the target replicas of {@code group}. {@code previous} is null if it is new. */
+  public void applyChange(@Nullable PartitionState previous, PartitionGroup group) {
+    int[] replicas = group.state().getTargetReplicas();
     if (previous == null) {
-      countPartition(current.getTargetReplicas(), 1);
-    } else if (!Arrays.equals(previous.getTargetReplicas(), current.getTargetReplicas())) {
-      movePartition(previous.getTargetReplicas(), current.getTargetReplicas());
+      countPartition(replicas, group.getPartitionCount());
+    } else if (!Arrays.equals(previous.getTargetReplicas(), replicas)) {
+      countPartition(previous.getTargetReplicas(), -group.getPartitionCount());
+      countPartition(replicas, group.getPartitionCount());
     }
   }
 
   /** Adds ({@code increment} 1) or removes (-1) all partitions of {@code topic}. */
   public void countTopic(TopicImage topic, int increment) {
-    for (int index = 0; index < topic.getPartitionCount(); index++) {
-      countPartition(topic.getPartition(index).getTargetReplicas(), increment);
+    for (PartitionGroup group : topic.listGroups()) {
+      countPartition(group.state().getTargetReplicas(), increment * group.getPartitionCount());
     }
   }
 
