@@ -1,5 +1,8 @@
 package io.quorumlog.controller;
 
+import java.util.Comparator;
+import java.util.ArrayList;
+import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.BrokerTransitions;
@@ -188,7 +191,7 @@ final class Leadership {
     BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);
     transitions.setSurvivors(decision.survivorIdsByFailedId());
 
-    for (FencingDecision.Failure failure : decision.failures()) {
+    for (FencingDecision.Failure failure : sortByCell(decision.failures())) {
       BrokerRegistration broker =
           findIncarnation(failure.broker().brokerId(), failure.broker().brokerEpoch());
       if (broker != null && broker.state() != State.FENCED && !transitions.isFull()) {
@@ -227,6 +230,19 @@ final class Leadership {
     }
     context.runtime().countEvent("controller.fencing_batch");
     pipeline.runAfterCommit(onCommit);
+  }
+
+  /** The brokers of a cell share topics, so one batch for all of them copies each topic once. */
+  private List<FencingDecision.Failure> sortByCell(List<FencingDecision.Failure> failures) {
+    if (failures.size() <= 1) {
+      return failures;
+    }
+    BrokerConfigs configs = pipeline.getImage().getBrokerConfigs();
+    List<FencingDecision.Failure> sorted = new ArrayList<>(failures);
+    sorted.sort(
+        Comparator.comparingInt(
+            failure -> configs.getValue(failure.broker().brokerId(), BrokerConfigs.CELL)));
+    return sorted;
   }
 
   private void changeVoters(

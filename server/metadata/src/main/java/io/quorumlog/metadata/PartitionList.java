@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import java.util.function.Predicate;
 import io.quorumlog.common.PartitionId;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -16,6 +17,12 @@ import java.util.UUID;
 public final class PartitionList extends AbstractList<PartitionId> {
   /** {@code startIndex} is the list index of the first row of {@code rowMask}, which is not 0. */
   record ChunkRows(UUID topicId, int chunkIndex, long rowMask, int startIndex) {
+    void addGroups(ClusterImage image, List<PartitionGroup> groups) {
+      if (image.getTopic(topicId) instanceof ColumnarTopic topic) {
+        topic.addGroups(chunkIndex, rowMask, groups);
+      }
+    }
+
     PartitionId getFirstId(long remainingMask) {
       return new PartitionId(
           topicId, chunkIndex * PartitionChunk.CAPACITY + Long.numberOfTrailingZeros(remainingMask));
@@ -44,14 +51,37 @@ public final class PartitionList extends AbstractList<PartitionId> {
     return builder.buildList();
   }
 
-  /** Divides the partitions by their states in {@code image}, which must have them all. */
+  /** Divides the partitions by their states in {@code image}, and omits those of deleted topics. */
   public List<PartitionGroup> listGroups(ClusterImage image) {
     List<PartitionGroup> groups = new ArrayList<>();
     for (ChunkRows rows : chunks) {
-      ((ColumnarTopic) Objects.requireNonNull(image.getTopic(rows.topicId)))
-          .addGroups(rows.chunkIndex, rows.rowMask, groups);
+      rows.addGroups(image, groups);
     }
     return groups;
+  }
+
+  /**
+   * Returns the rest of this list, from the first chunk with a group in {@code image} that fails
+   * {@code predicate}.
+   */
+  public PartitionList dropWhile(ClusterImage image, Predicate<PartitionGroup> predicate) {
+    int droppedCount = 0;
+    for (ChunkRows rows : chunks) {
+      List<PartitionGroup> groups = new ArrayList<>();
+      rows.addGroups(image, groups);
+      if (!groups.stream().allMatch(predicate)) {
+        break;
+      }
+      droppedCount++;
+    }
+    if (droppedCount == 0) {
+      return this;
+    }
+    var builder = new Builder();
+    for (ChunkRows rows : chunks.subList(droppedCount, chunks.size())) {
+      builder.addRows(rows.topicId, rows.chunkIndex, rows.rowMask);
+    }
+    return builder.buildList();
   }
 
   @Override

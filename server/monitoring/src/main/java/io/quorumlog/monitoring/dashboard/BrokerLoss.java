@@ -1,5 +1,7 @@
 package io.quorumlog.monitoring.dashboard;
 
+import io.quorumlog.metadata.PartitionList;
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
@@ -68,7 +70,7 @@ final class BrokerLoss {
   private long stageStartNanos;
 
   /** The partitions that have not yet been seen to complete the stage. */
-  private ArrayDeque<PartitionId> pendingPartitions;
+  private PartitionList pendingPartitions;
 
   BrokerLoss(
       MetadataDelta delta,
@@ -94,19 +96,15 @@ final class BrokerLoss {
               ? List.of()
               : List.of(new Failover.Phase("detection and commit", null));
     }
-    pendingPartitions = new ArrayDeque<>(delta.previousImage().listPartitionsOfBroker(brokerId));
+    PartitionList partitions = delta.previousImage().listPartitionsOfBroker(brokerId);
+    pendingPartitions = partitions;
     int ledCount = 0;
+    for (PartitionGroup group : partitions.listGroups(delta.previousImage())) {
+      ledCount += group.state().leaderId() == brokerId ? group.getPartitionCount() : 0;
+    }
     int unwritableCount = 0;
-    for (PartitionId partitionId : pendingPartitions) {
-      ledCount +=
-          Objects.requireNonNull(delta.previousImage().getPartition(partitionId)).leaderId()
-                  == brokerId
-              ? 1
-              : 0;
-      TopicImage topic = delta.image().getTopic(partitionId.topicId());
-      if (topic != null && lacksReplicas(topic, topic.getPartition(partitionId.partitionIndex()))) {
-        unwritableCount++;
-      }
+    for (PartitionGroup group : partitions.listGroups(delta.image())) {
+      unwritableCount += lacksReplicas(group.topic(), group.state()) ? group.getPartitionCount() : 0;
     }
     id = "broker-%d-%d".formatted(brokerId, delta.image().getEndOffset());
     title = "Broker %d %s".formatted(brokerId, cause.predicate);
@@ -136,7 +134,7 @@ final class BrokerLoss {
     long outageNanos =
         stage == Stage.CATCH_UP ? Objects.requireNonNull(laterPhases.getLast().nanos()) : 0;
     stageStartNanos = Math.min(nowNanos, commitNanos + outageNanos);
-    pendingPartitions = new ArrayDeque<>(image.listPartitionsOfBroker(brokerId));
+    pendingPartitions = image.listPartitionsOfBroker(brokerId);
   }
 
   /**
@@ -186,7 +184,7 @@ final class BrokerLoss {
       startStage(Stage.OUTAGE, nowNanos);
     }
     if (stage == Stage.OUTAGE && broker.state() == State.ACTIVE) {
-      pendingPartitions = new ArrayDeque<>(image.listPartitionsOfBroker(brokerId));
+      pendingPartitions = image.listPartitionsOfBroker(brokerId);
       startStage(Stage.CATCH_UP, nowNanos);
     }
     if (stage == Stage.CATCH_UP
@@ -239,16 +237,9 @@ final class BrokerLoss {
 
   private boolean drainPartitions(
       ClusterImage image, BiPredicate<TopicImage, PartitionState> isComplete) {
-    while (!pendingPartitions.isEmpty()) {
-      PartitionId partitionId = pendingPartitions.getFirst();
-      TopicImage topic = image.getTopic(partitionId.topicId());
-      if (topic != null
-          && !isComplete.test(topic, topic.getPartition(partitionId.partitionIndex()))) {
-        return false;
-      }
-      pendingPartitions.removeFirst();
-    }
-    return true;
+    pendingPartitions =
+        pendingPartitions.dropWhile(image, group -> isComplete.test(group.topic(), group.state()));
+    return pendingPartitions.isEmpty();
   }
 
   private void startStage(Stage nextStage, long nowNanos) {
