@@ -1,5 +1,6 @@
 package io.quorumlog.controller.balancer;
 
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.controller.placement.BrokerLocation;
 import io.quorumlog.controller.placement.ClientModel;
 import io.quorumlog.controller.placement.ClusterModel;
@@ -168,17 +169,29 @@ final class ModelBuilder {
       Map<IntList, int[]> replicaArrays) {
     int[][] replicas = new int[topic.getPartitionCount()][];
     var model = new TopicModel(topic.getName(), replicas, rates, MoveStarts.isManual(topic));
-    for (int index = 0; index < replicas.length; index++) {
-      PartitionState state = topic.getPartition(index);
-      for (int brokerId : state.replicas()) {
-        currentLoads.addTo(brokerId, model.getCost(index, brokerId == state.leaderId()));
+    for (PartitionGroup group : topic.listGroups()) {
+      PartitionState state = group.state();
+      int[] target =
+          replicaArrays.computeIfAbsent(
+              IntArrayList.wrap(state.getTargetReplicas()), _ -> state.getTargetReplicas());
+      boolean isSettled = MoveStarts.isSettled(state);
+      double leaderLoad = 0;
+      double followerLoad = 0;
+      for (long mask = group.indexMask(); mask != 0; mask &= mask - 1) {
+        int index = group.firstIndex() + Long.numberOfTrailingZeros(mask);
+        leaderLoad += model.getCost(index, /* isLeader= */ true);
+        followerLoad += model.getCost(index, /* isLeader= */ false);
+        PartitionMove move = moves.get(index);
+        replicas[index] = move == null ? target : move.replicas();
+        if (move != null || !isSettled) {
+          model.freezePartition(index);
+          otherReassignmentCount += move == null && state.reassignment() != null ? 1 : 0;
+        }
       }
-      PartitionMove move = moves.get(index);
-      int[] target = move == null ? state.getTargetReplicas() : move.replicas();
-      replicas[index] = replicaArrays.computeIfAbsent(IntArrayList.wrap(target), _ -> target);
-      if (move != null || !MoveStarts.isSettled(state)) {
-        model.freezePartition(index);
-        otherReassignmentCount += move == null && state.reassignment() != null ? 1 : 0;
+      for (int brokerId : state.replicas()) {
+        currentLoads.addTo(brokerId, brokerId == state.leaderId() ? leaderLoad : followerLoad);
+      }
+      if (!isSettled) {
         recordLaggingReplicas(state);
       }
     }

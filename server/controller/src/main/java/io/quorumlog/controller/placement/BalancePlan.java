@@ -18,6 +18,10 @@ final class BalancePlan {
   private final BalanceLimits limits;
   private final Map<TopicModel, Application> applicationsByTopic = new HashMap<>();
 
+  // The results of groupByDistance.
+  private final Map<Application, List<List<BrokerModel>>> brokersByApplication = new HashMap<>();
+  private final Map<Integer, List<List<BrokerModel>>> brokersByCell = new HashMap<>();
+
   BalancePlan(
       ClusterModel model, List<ClientModel> clients, BalanceLimits limits, Hysteresis hysteresis) {
     this.model = model;
@@ -50,6 +54,24 @@ final class BalancePlan {
       return 0;
     }
     return application.homeCells.contains(broker.getCell()) ? 1 : 2;
+  }
+
+  /**
+   * Returns the active brokers, indexed by {@link #computeDistance}. All topics with one home share
+   * the result, because the topics and the brokers both grow with the cluster.
+   */
+  List<List<BrokerModel>> groupByDistance(TopicModel topic, int currentCell) {
+    Application application = findApplication(topic);
+    return application == null || application.homeBrokers.isEmpty()
+        ? brokersByCell.computeIfAbsent(currentCell, _ -> groupBrokers(topic, currentCell))
+        : brokersByApplication.computeIfAbsent(application, _ -> groupBrokers(topic, currentCell));
+  }
+
+  private List<List<BrokerModel>> groupBrokers(TopicModel topic, int currentCell) {
+    List<List<BrokerModel>> groups = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    model.activeBrokers.forEach(
+        broker -> groups.get(computeDistance(topic, currentCell, broker)).add(broker));
+    return groups;
   }
 
   boolean hasCopyBudget(BrokerModel broker) {

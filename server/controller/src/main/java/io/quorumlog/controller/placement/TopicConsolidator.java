@@ -212,11 +212,7 @@ final class TopicConsolidator {
       return null;
     }
     int currentCell = model.getBroker(topic.replicas[findBusiest(topic, indexes)][0]).getCell();
-    List<List<BrokerModel>> candidatesByDistance =
-        List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    model.activeBrokers.forEach(
-        broker ->
-            candidatesByDistance.get(plan.computeDistance(topic, currentCell, broker)).add(broker));
+    List<List<BrokerModel>> candidatesByDistance = plan.groupByDistance(topic, currentCell);
     if (candidatesByDistance.getFirst().stream().noneMatch(plan::hasCopyBudget)
         && !candidatesByDistance.getFirst().isEmpty()) {
       return null;
