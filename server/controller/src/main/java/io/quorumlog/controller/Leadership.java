@@ -1,8 +1,5 @@
 package io.quorumlog.controller;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.BrokerTransitions;
@@ -12,6 +9,7 @@ import io.quorumlog.controller.leadership.Registrations;
 import io.quorumlog.controller.liveness.FencingDecision;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
@@ -19,6 +17,8 @@ import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.raft.QuorumDescription;
 import io.quorumlog.raft.VoterChange;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

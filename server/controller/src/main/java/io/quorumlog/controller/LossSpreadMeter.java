@@ -1,7 +1,6 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.NodeEvent;
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.liveness.BrokerContact;
 import io.quorumlog.controllerclient.message.LivenessMessage;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -9,7 +8,6 @@ import io.quorumlog.metadata.MetadataDelta;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.metadata.PartitionGroup;
-import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
 import java.util.List;

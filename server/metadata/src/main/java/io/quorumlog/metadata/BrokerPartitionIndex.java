@@ -1,6 +1,5 @@
 package io.quorumlog.metadata;
 
-import io.quorumlog.common.PartitionId;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -72,7 +71,9 @@ final class BrokerPartitionIndex {
     return createForBroker(indexedBrokerId);
   }
 
-  /** Returns a mask of the rows with a replica on an indexed broker in either version of a chunk. */
+  /**
+   * Returns a mask of the rows with a replica on an indexed broker in either version of a chunk.
+   */
   long findCoveredRows(PartitionChunk previousChunk, PartitionChunk chunk) {
     return indexedBrokerId == ALL_BROKERS
         ? -1L
@@ -107,7 +108,9 @@ final class BrokerPartitionIndex {
     for (ChunkId chunkId :
         listLiveChunks(brokerId, entriesByBroker.getOrDefault(brokerId, Entries.NONE), topics)) {
       partitions.addRows(
-          chunkId.topicId, chunkId.chunkIndex, findChunk(chunkId, topics).findRowsOfBroker(brokerId));
+          chunkId.topicId,
+          chunkId.chunkIndex,
+          findChunk(chunkId, topics).findRowsOfBroker(brokerId));
     }
     return partitions.buildList();
   }

@@ -1,11 +1,9 @@
 package io.quorumlog.metadata;
 
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.raft.log.LogEntry;
 import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.StoredMetadataLog;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;

@@ -1,10 +1,10 @@
 package io.quorumlog.metadata;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A topic as pages of {@link PartitionChunk}s. With two levels, a change to one partition of a
@@ -86,7 +86,8 @@ final class ColumnarTopic implements TopicImage {
     List<Integer> partitionIndexes = new ArrayList<>();
     for (int chunkIndex = 0; chunkIndex < getChunkCount(); chunkIndex++) {
       for (long mask = getChunk(chunkIndex).findReassigningRows(); mask != 0; mask &= mask - 1) {
-        partitionIndexes.add(chunkIndex * PartitionChunk.CAPACITY + Long.numberOfTrailingZeros(mask));
+        partitionIndexes.add(
+            chunkIndex * PartitionChunk.CAPACITY + Long.numberOfTrailingZeros(mask));
       }
     }
     return partitionIndexes;
@@ -96,7 +97,8 @@ final class ColumnarTopic implements TopicImage {
   public List<PartitionGroup> listGroups() {
     List<PartitionGroup> groups = new ArrayList<>();
     for (int chunkIndex = 0; chunkIndex < getChunkCount(); chunkIndex++) {
-      addGroups(chunkIndex, PartitionChunk.computeRowMask(getChunk(chunkIndex).getRowCount()), groups);
+      addGroups(
+          chunkIndex, PartitionChunk.computeRowMask(getChunk(chunkIndex).getRowCount()), groups);
     }
     return groups;
   }
@@ -109,7 +111,10 @@ final class ColumnarTopic implements TopicImage {
       long groupMask = remainingMask & chunk.findEquivalentRows(row);
       groups.add(
           new PartitionGroup(
-              this, chunkIndex * PartitionChunk.CAPACITY + row, groupMask >>> row, chunk.getPartition(row)));
+              this,
+              chunkIndex * PartitionChunk.CAPACITY + row,
+              groupMask >>> row,
+              chunk.getPartition(row)));
       remainingMask &= ~groupMask;
     }
   }

@@ -4,7 +4,6 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.InvariantViolationException;
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.MetadataRecord.AddPartitions;
 import io.quorumlog.metadata.MetadataRecord.ChangeBroker;
 import io.quorumlog.metadata.MetadataRecord.ChangePartitions;
@@ -163,7 +162,8 @@ final class ImageEditor {
         edit.editor.changeReplicas(
             replacement, new LeaderEpochRule(minLeaderEpoch, features.level()));
         dropCommitBoundIfWritable(edit, replacement.change());
-        edit.reassignedChunkIndexes.set(replacement.change().partitionIndex() / PartitionChunk.CAPACITY);
+        edit.reassignedChunkIndexes.set(
+            replacement.change().partitionIndex() / PartitionChunk.CAPACITY);
       }
       case ChangePartitions changes -> changePartitions(changes);
     }
@@ -247,18 +247,24 @@ final class ImageEditor {
 
   /** Unchanged pages and chunks are the same objects in both versions of the topic. */
   private void addChangedPartitions(
-      @Nullable ColumnarTopic previousTopic, ColumnarTopic topic, PartitionList.Builder partitions) {
+      @Nullable ColumnarTopic previousTopic,
+      ColumnarTopic topic,
+      PartitionList.Builder partitions) {
     for (int index = 0; index < topic.getChunkCount(); index++) {
-      if (previousTopic != null && topic.sharesPage(index / ColumnarTopic.CHUNKS_PER_PAGE, previousTopic)) {
+      if (previousTopic != null
+          && topic.sharesPage(index / ColumnarTopic.CHUNKS_PER_PAGE, previousTopic)) {
         index += ColumnarTopic.CHUNKS_PER_PAGE - 1;
         continue;
       }
       PartitionChunk previousChunk = ColumnarTopic.findChunk(previousTopic, index);
       PartitionChunk chunk = topic.getChunk(index);
       long coveredMask =
-          chunk.equals(previousChunk) ? 0 : previous.brokerIndex.findCoveredRows(previousChunk, chunk);
+          chunk.equals(previousChunk)
+              ? 0
+              : previous.brokerIndex.findCoveredRows(previousChunk, chunk);
       if (coveredMask != 0) {
-        partitions.addRows(topic.getId(), index, coveredMask & chunk.findChangedRows(previousChunk));
+        partitions.addRows(
+            topic.getId(), index, coveredMask & chunk.findChangedRows(previousChunk));
       }
     }
   }

@@ -1,7 +1,7 @@
 package io.quorumlog.metadata;
 
-import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.wire.EnumCodes;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.WireCodec;
@@ -148,10 +148,17 @@ public final class MetadataBatches {
       int isrMask = input.readInt();
       int elrMask = input.readInt();
       int unverifiedMask = input.readInt();
-      long additionalMask = input.getLevel() >= FeatureLevels.GROUPS_PARTITIONS ? input.readLong() : 0;
+      long additionalMask =
+          input.getLevel() >= FeatureLevels.GROUPS_PARTITIONS ? input.readLong() : 0;
       changes.add(
           new PartitionChange(
-              partitionIndex, leaderId, startsLeaderEpoch, isrMask, elrMask, unverifiedMask, additionalMask));
+              partitionIndex,
+              leaderId,
+              startsLeaderEpoch,
+              isrMask,
+              elrMask,
+              unverifiedMask,
+              additionalMask));
     }
     return changes;
   }

@@ -1,7 +1,7 @@
 package io.quorumlog.metadata;
 
-import java.util.ArrayList;
 import io.quorumlog.common.PartitionId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -40,12 +40,15 @@ public record MetadataDelta(
       for (long remainingMask = rows.rowMask(); remainingMask != 0; ) {
         int row = Long.numberOfTrailingZeros(remainingMask);
         boolean isNew = row >= previousChunk.getRowCount();
-        long rowMask = isNew ? remainingMask : remainingMask & previousChunk.findEquivalentRows(row);
+        long rowMask =
+            isNew ? remainingMask : remainingMask & previousChunk.findEquivalentRows(row);
         groups.clear();
         topic.addGroups(rows.chunkIndex(), rowMask, groups);
         for (PartitionGroup group : groups) {
           visitor.visitGroup(
-              isNew ? null : previousChunk.getPartition(group.firstIndex() % PartitionChunk.CAPACITY),
+              isNew
+                  ? null
+                  : previousChunk.getPartition(group.firstIndex() % PartitionChunk.CAPACITY),
               group);
         }
         remainingMask &= ~rowMask;

@@ -1,10 +1,10 @@
 package io.quorumlog.metadata;
 
-import java.util.ArrayList;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -185,7 +185,13 @@ public sealed interface MetadataRecord {
     /** Returns the same change of other partitions. Bit 0 of {@code indexMask} must be set. */
     public PartitionChange withPartitions(int firstIndex, long indexMask) {
       return new PartitionChange(
-          firstIndex, leaderId, startsLeaderEpoch, isrMask, elrMask, unverifiedMask, indexMask >>> 1);
+          firstIndex,
+          leaderId,
+          startsLeaderEpoch,
+          isrMask,
+          elrMask,
+          unverifiedMask,
+          indexMask >>> 1);
     }
 
     /** Returns one change for each of the partitions. */

@@ -123,12 +123,14 @@ final class PartitionChunk {
     int replicaCount = countReplicas(assignment);
     int leaderBit = 0;
     for (int index = 0; index < replicaCount; index++) {
-      leaderBit |= replicas[assignment * replicaStride + index] == change.leaderId() ? 1 << index : 0;
+      leaderBit |=
+          replicas[assignment * replicaStride + index] == change.leaderId() ? 1 << index : 0;
     }
     boolean keepsLeader = true;
     for (int index = 0; index < leaderships.length; index += 2) {
       keepsLeader &=
-          (leaderships[index] & rowMask) == 0 || leaderships[index + 1] >>> LEADER_SHIFT == leaderBit;
+          (leaderships[index] & rowMask) == 0
+              || leaderships[index + 1] >>> LEADER_SHIFT == leaderBit;
     }
     if ((leaderBit == 0 && change.leaderId() != PartitionState.NO_LEADER)
         || (!keepsLeader && !change.startsLeaderEpoch())
@@ -144,7 +146,8 @@ final class PartitionChunk {
     return true;
   }
 
-  private static long packLeadership(long leaderBit, long isrMask, long elrMask, long unverifiedMask) {
+  private static long packLeadership(
+      long leaderBit, long isrMask, long elrMask, long unverifiedMask) {
     return (leaderBit << LEADER_SHIFT)
         | (isrMask << ISR_SHIFT)
         | (elrMask << ELR_SHIFT)

@@ -1,6 +1,5 @@
 package io.quorumlog.metadata;
 
-import java.util.function.Predicate;
 import io.quorumlog.common.PartitionId;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * An immutable list of partitions that stores one mask for those of each {@link PartitionChunk}.
@@ -25,7 +25,8 @@ public final class PartitionList extends AbstractList<PartitionId> {
 
     PartitionId getFirstId(long remainingMask) {
       return new PartitionId(
-          topicId, chunkIndex * PartitionChunk.CAPACITY + Long.numberOfTrailingZeros(remainingMask));
+          topicId,
+          chunkIndex * PartitionChunk.CAPACITY + Long.numberOfTrailingZeros(remainingMask));
     }
   }
 

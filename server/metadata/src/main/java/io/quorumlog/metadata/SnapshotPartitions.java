@@ -4,10 +4,10 @@ import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 
 /**
- * The partitions of one topic in a snapshot, as varints: their count, then states. Each state belongs to the lowest partition
- * that has none yet. From {@link FeatureLevels#GROUPS_PARTITIONS} on, a mask follows it, of later
- * partitions of the same {@link PartitionChunk} whose states differ only in epochs, and then the
- * differences of their leader epochs and partition epochs.
+ * The partitions of one topic in a snapshot, as varints: their count, then states. Each state
+ * belongs to the lowest partition that has none yet. From {@link FeatureLevels#GROUPS_PARTITIONS}
+ * on, a mask follows it, of later partitions of the same {@link PartitionChunk} whose states differ
+ * only in epochs, and then the differences of their leader epochs and partition epochs.
  */
 final class SnapshotPartitions {
   private SnapshotPartitions() {}
@@ -43,7 +43,8 @@ final class SnapshotPartitions {
         PartitionState state = readState(input);
         editor.checkPartition(firstIndex + row, state);
         builder.setEpochs(row, state.leaderEpoch(), state.partitionEpoch());
-        long additionalMask = input.getLevel() < FeatureLevels.GROUPS_PARTITIONS ? 0 : input.readLong();
+        long additionalMask =
+            input.getLevel() < FeatureLevels.GROUPS_PARTITIONS ? 0 : input.readLong();
         if ((additionalMask & ~(missingMask >>> row >>> 1)) != 0) {
           throw new MalformedMessageException(
               "additionalMask=%#x of partition %s-%d selects a repeated or absent partition"
@@ -52,7 +53,8 @@ final class SnapshotPartitions {
         for (long mask = additionalMask; mask != 0; mask &= mask - 1) {
           int leaderEpoch = state.leaderEpoch() + input.readInt();
           int partitionEpoch = state.partitionEpoch() + input.readInt();
-          builder.setEpochs(row + 1 + Long.numberOfTrailingZeros(mask), leaderEpoch, partitionEpoch);
+          builder.setEpochs(
+              row + 1 + Long.numberOfTrailingZeros(mask), leaderEpoch, partitionEpoch);
         }
         long rowMask = ((additionalMask << 1) | 1) << row;
         builder.addRows(rowMask, state);

@@ -1,6 +1,5 @@
 package io.quorumlog.metadata;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.jspecify.annotations.Nullable;
 
 class ClusterImagePropertiesTest {
   private static final int BATCH_COUNT = 50;
@@ -156,7 +156,9 @@ class ClusterImagePropertiesTest {
 
     history.expectedPartitions.forEach(
         (topicId, states) ->
-            assertThat(IntStream.range(0, states.size()).mapToObj(decoded.getTopic(topicId)::getPartition))
+            assertThat(
+                    IntStream.range(0, states.size())
+                        .mapToObj(decoded.getTopic(topicId)::getPartition))
                 .containsExactlyElementsOf(states));
     assertThat(MetadataSnapshots.encode(decoded)).isEqualTo(snapshot);
   }
@@ -173,8 +175,10 @@ class ClusterImagePropertiesTest {
             assertThat(previous).isEqualTo(delta.previousImage().getPartition(group.getFirstId()));
             assertThat(group.state()).isEqualTo(delta.image().getPartition(group.getFirstId()));
             for (PartitionId id : group.listPartitionIds()) {
-              assertThat(clearEpochs(delta.previousImage().getPartition(id))).isEqualTo(clearEpochs(previous));
-              assertThat(clearEpochs(delta.image().getPartition(id))).isEqualTo(clearEpochs(group.state()));
+              assertThat(clearEpochs(delta.previousImage().getPartition(id)))
+                  .isEqualTo(clearEpochs(previous));
+              assertThat(clearEpochs(delta.image().getPartition(id)))
+                  .isEqualTo(clearEpochs(group.state()));
               visitedIds.add(id);
             }
           });
@@ -184,11 +188,16 @@ class ClusterImagePropertiesTest {
           (topicId, states) ->
               IntStream.range(0, states.size())
                   .mapToObj(index -> new PartitionId(topicId, index))
-                  .filter(id -> !states.get(id.partitionIndex()).equals(delta.previousImage().getPartition(id)))
+                  .filter(
+                      id ->
+                          !states
+                              .get(id.partitionIndex())
+                              .equals(delta.previousImage().getPartition(id)))
                   .forEach(expectedIds::add));
       List<PartitionId> changedIds = delta.changedPartitions();
       assertThat(changedIds).isEqualTo(expectedIds);
-      assertThat(IntStream.range(0, changedIds.size()).mapToObj(changedIds::get).toList()).isEqualTo(expectedIds);
+      assertThat(IntStream.range(0, changedIds.size()).mapToObj(changedIds::get).toList())
+          .isEqualTo(expectedIds);
       assertThat(visitedIds).hasSameSizeAs(expectedIds);
       assertThat(new HashSet<>(visitedIds)).isEqualTo(new HashSet<>(expectedIds));
       image = delta.image();
@@ -199,7 +208,14 @@ class ClusterImagePropertiesTest {
     return state == null
         ? null
         : new PartitionState(
-            state.replicas(), state.leaderId(), 0, 0, state.isrMask(), state.elrMask(), state.unverifiedMask(), state.reassignment());
+            state.replicas(),
+            state.leaderId(),
+            0,
+            0,
+            state.isrMask(),
+            state.elrMask(),
+            state.unverifiedMask(),
+            state.reassignment());
   }
 
   @Property(tries = 100, shrinking = ShrinkingMode.OFF)

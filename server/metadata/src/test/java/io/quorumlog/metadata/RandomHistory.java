@@ -123,7 +123,9 @@ final class RandomHistory {
     // Placement repeats few replica lists, and explicit assignments need not.
     boolean repeatsReplicas = random.nextBoolean();
     // The large size crosses a page boundary.
-    for (int count = 1 + random.nextInt(random.nextInt(40) == 0 ? 4_500 : 100); count > 0; count--) {
+    for (int count = 1 + random.nextInt(random.nextInt(40) == 0 ? 4_500 : 100);
+        count > 0;
+        count--) {
       int[] replicas =
           repeatsReplicas && partitions.size() >= 3
               ? partitions.get(random.nextInt(3)).replicas()
@@ -176,7 +178,8 @@ final class RandomHistory {
         }
       }
       changes.add(
-          new PartitionChange(index, leaderId, startsEpoch, masks[0], masks[1], masks[2], indexMask >>> 1));
+          new PartitionChange(
+              index, leaderId, startsEpoch, masks[0], masks[1], masks[2], indexMask >>> 1));
     }
     return new ChangePartitions(topicId, changes);
   }

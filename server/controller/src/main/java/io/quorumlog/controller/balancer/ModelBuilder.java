@@ -1,6 +1,5 @@
 package io.quorumlog.controller.balancer;
 
-import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.controller.placement.BrokerLocation;
 import io.quorumlog.controller.placement.ClientModel;
 import io.quorumlog.controller.placement.ClusterModel;
@@ -10,6 +9,7 @@ import io.quorumlog.controller.placement.PlacementConfig;
 import io.quorumlog.controller.placement.TopicModel;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ClientIdentity;

@@ -1,7 +1,5 @@
 package io.quorumlog.controller.leadership;
 
-import io.quorumlog.metadata.PartitionList;
-import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
@@ -9,10 +7,11 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.ChangeBroker;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
+import io.quorumlog.metadata.PartitionGroup;
+import io.quorumlog.metadata.PartitionList;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryHistory;
 import io.quorumlog.metadata.RecoveryHistory.ReplacedDisk;
-import io.quorumlog.metadata.TopicImage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -175,8 +174,8 @@ public final class BrokerTransitions {
   }
 
   /**
-   * Removes the inactive brokers from the ISR, and replaces the leader if it is one of them. With an
-   * empty ISR, {@link RecoveryRule} takes over.
+   * Removes the inactive brokers from the ISR, and replaces the leader if it is one of them. With
+   * an empty ISR, {@link RecoveryRule} takes over.
    */
   private void restrictToActive(PartitionGroup group) {
     PartitionState state = group.state();
@@ -200,7 +199,8 @@ public final class BrokerTransitions {
   private void updateGroup(PartitionGroup group, int leaderId, int isrMask) {
     PartitionId partitionId = group.getFirstId();
     PartitionState state = group.state();
-    PartitionChange change = PartitionTransitions.changeIsr(group.firstIndex(), state, leaderId, isrMask);
+    PartitionChange change =
+        PartitionTransitions.changeIsr(group.firstIndex(), state, leaderId, isrMask);
     if (canReleaseElr(partitionId, state, change)) {
       change = PartitionTransitions.releaseElr(change, change.elrMask());
     }

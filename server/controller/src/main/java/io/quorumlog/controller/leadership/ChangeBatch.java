@@ -1,14 +1,14 @@
 package io.quorumlog.controller.leadership;
 
 import io.quorumlog.common.FeatureLevels;
-import java.util.Comparator;
-import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.PartitionChange;
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +68,10 @@ final class ChangeBatch {
     List<MetadataRecord> records = new ArrayList<>(brokerRecords);
     boolean canMerge = image.getFeatures().level() >= FeatureLevels.GROUPS_PARTITIONS;
     changesByTopicId.forEach(
-        (topicId, changes) -> records.add(new MetadataRecord.ChangePartitions(topicId, canMerge ? mergeChanges(changes) : splitChanges(changes))));
+        (topicId, changes) ->
+            records.add(
+                new MetadataRecord.ChangePartitions(
+                    topicId, canMerge ? mergeChanges(changes) : splitChanges(changes))));
     if (!walPositionsByBrokerId.isEmpty()) {
       records.add(new MetadataRecord.SetWalPositions(walPositionsByBrokerId));
     }

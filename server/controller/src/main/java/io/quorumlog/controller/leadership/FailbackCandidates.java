@@ -1,8 +1,8 @@
 package io.quorumlog.controller.leadership;
 
-import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.leadership.PartitionTracker.LastChange;
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.metadata.PartitionState;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Collections;
@@ -36,9 +36,11 @@ final class FailbackCandidates {
   void addGroup(PartitionGroup group, long endOffset, long nowNanos) {
     if (isCandidate(group.state())) {
       Map<PartitionId, LastChange> candidates =
-          candidatesByBrokerId.computeIfAbsent(group.state().replicas()[0], _ -> new LinkedHashMap<>());
+          candidatesByBrokerId.computeIfAbsent(
+              group.state().replicas()[0], _ -> new LinkedHashMap<>());
       for (PartitionId partitionId : group.listPartitionIds()) {
-        int partitionEpoch = group.topic().getPartition(partitionId.partitionIndex()).partitionEpoch();
+        int partitionEpoch =
+            group.topic().getPartition(partitionId.partitionIndex()).partitionEpoch();
         candidates.put(partitionId, new LastChange(partitionEpoch, endOffset, nowNanos));
       }
     }

@@ -1,10 +1,8 @@
 package io.quorumlog.controller.leadership;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 

@@ -1,10 +1,10 @@
 package io.quorumlog.controller.leadership;
 
-import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;

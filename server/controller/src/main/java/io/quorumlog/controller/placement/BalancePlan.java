@@ -68,7 +68,8 @@ final class BalancePlan {
   }
 
   private List<List<BrokerModel>> groupBrokers(TopicModel topic, int currentCell) {
-    List<List<BrokerModel>> groups = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    List<List<BrokerModel>> groups =
+        List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     model.activeBrokers.forEach(
         broker -> groups.get(computeDistance(topic, currentCell, broker)).add(broker));
     return groups;

@@ -37,7 +37,12 @@ class ChangeBatchTest {
     for (int index = 0; index < 5000; index += random.nextInt(1, 4)) {
       changes.add(
           new PartitionChange(
-              index, random.nextInt(2), random.nextBoolean(), random.nextInt(2), random.nextInt(2), random.nextInt(2)));
+              index,
+              random.nextInt(2),
+              random.nextBoolean(),
+              random.nextInt(2),
+              random.nextInt(2),
+              random.nextInt(2)));
     }
     Collections.shuffle(changes, random);
 

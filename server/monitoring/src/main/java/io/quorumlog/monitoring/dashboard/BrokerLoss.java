@@ -1,15 +1,13 @@
 package io.quorumlog.monitoring.dashboard;
 
-import io.quorumlog.metadata.PartitionList;
-import io.quorumlog.metadata.PartitionGroup;
-import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.PartitionGroup;
+import io.quorumlog.metadata.PartitionList;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -104,7 +102,8 @@ final class BrokerLoss {
     }
     int unwritableCount = 0;
     for (PartitionGroup group : partitions.listGroups(delta.image())) {
-      unwritableCount += lacksReplicas(group.topic(), group.state()) ? group.getPartitionCount() : 0;
+      unwritableCount +=
+          lacksReplicas(group.topic(), group.state()) ? group.getPartitionCount() : 0;
     }
     id = "broker-%d-%d".formatted(brokerId, delta.image().getEndOffset());
     title = "Broker %d %s".formatted(brokerId, cause.predicate);
