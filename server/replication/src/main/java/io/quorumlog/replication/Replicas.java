@@ -1,5 +1,6 @@
 package io.quorumlog.replication;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.LocalReplicas;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -46,7 +47,9 @@ public interface Replicas extends LocalReplicas {
    */
   void leaveFollowedIsrs(Runnable onComplete);
 
-  /** Returns the time according to this broker and its peers. */
+  default CatchUpProgress getCatchUpProgress() { return CatchUpProgress.NONE; }
+
+/** Returns the time according to this broker and its peers. */
   default ClockRange getClockRange() {
     return ClockRange.UNKNOWN;
   }

@@ -38,14 +38,14 @@ public final class ReplicationSettings {
           8 << 20,
           1,
           1 << 30,
-          "The unacknowledged bytes at which a leader stops sending to one peer. Catch-up traffic has its own window, from a sixteenth of this size to twice it.");
+          "The unacknowledged bytes at which a leader stops sending to one peer. Catch-up traffic has its own window, from 1/32 of this size to twice it.");
   public static final Setting<Integer> CHUNK_BYTES =
       Setting.ofInt(
           "replica.chunk.bytes",
           1 << 20,
           1,
           16 << 20,
-          "The size of a replication message, and four times that of a catch-up message. A larger batch is sent whole.");
+          "The size of a replication message, and up to four times that of a catch-up message. A larger batch is sent whole.");
   public static final Setting<Integer> MAX_WAITING_APPENDS =
       Setting.ofInt(
           "replica.max.waiting.appends",

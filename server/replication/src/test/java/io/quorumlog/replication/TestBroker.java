@@ -1,5 +1,6 @@
 package io.quorumlog.replication;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.replication.manager.ReplicaManager;
@@ -32,7 +33,9 @@ record TestBroker(
         runtime -> {
           EventLoop loop = runtime.createEventLoop("main");
           LogStore store = WalLogStore.open(runtime, loop, brokerSettings);
-          ScriptedSession session = new ScriptedSession(controller, loop, brokerId, incarnationId);
+          runtime.setFeatureLevel(FeatureLevels.LATEST);
+loop.execute(() -> store.raiseFeatureLevel(FeatureLevels.LATEST));
+ScriptedSession session = new ScriptedSession(controller, loop, brokerId, incarnationId);
           return new TestBroker(
               runtime,
               brokerId,

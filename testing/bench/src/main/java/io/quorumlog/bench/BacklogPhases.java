@@ -60,7 +60,16 @@ record BacklogPhases(
         (backlog.getSizeBytes() + liveBytes) * workload.replicationFactor() / workload.brokers());
   }
 
-  private StepResult measureRead() throws IOException, InterruptedException {
+  /** Stops all brokers but the rebuilt one, which must hold every partition, and reads from it. */
+static void readFromRebuiltBroker(Backlog backlog, LocalCluster cluster) throws IOException, InterruptedException {
+  List<NodeEntry> brokers = cluster.readManifest().listNodes(NodeRole.BROKER);
+  for (NodeEntry broker : brokers.subList(0, brokers.size() - 1)) {
+    cluster.getProcesses().stopNodes(List.of(broker));
+  }
+  backlog.readRecords();
+}
+
+private StepResult measureRead() throws IOException, InterruptedException {
     for (NodeEntry broker : cluster.readManifest().listNodes(NodeRole.BROKER)) {
       PageCache.evictFiles(cluster.getDataDirectory(broker));
     }

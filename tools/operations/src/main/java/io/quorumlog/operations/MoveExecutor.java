@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.protocol.admin.BrokerStatus;
 import io.quorumlog.common.Lists;
 import io.quorumlog.launcher.RequestBatches;
 import io.quorumlog.operations.MovePlan.Move;
@@ -66,7 +67,8 @@ public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress
                   running.size(),
                   Lists.abbreviateList(countsByReceiverId.keySet()));
       isComplete &= startMoves(removeNextMoves(queuedMoves, countsByReceiverId));
-      progress.waitForNextPoll(status);
+      progress.waitForNextPoll(
+ progress.isReportDue() && !running.isEmpty() ? status + BrokerStatus.formatSlowestCatchUp(OperationsClient.readBrokers(admin, countsByReceiverId.keySet()).values()) : status);
     }
   }
 

@@ -23,12 +23,15 @@ public final class Progress {
     reportNanos = System.nanoTime();
   }
 
-  /** Pauses before the next poll. {@code status} says what is still missing. */
+  /** Returns whether {@link #waitForNextPoll} would print its status. */
+boolean isReportDue() { return System.nanoTime() - reportNanos > REPORT_INTERVAL.toNanos(); }
+
+/** Pauses before the next poll. {@code status} says what is still missing. */
   public void waitForNextPoll(String status) throws InterruptedException {
     if (System.nanoTime() - deadlineNanos > 0) {
       throw new StartupException("the timeout has expired: " + status);
     }
-    if (System.nanoTime() - reportNanos > REPORT_INTERVAL.toNanos()) {
+    if (isReportDue()) {
       reportStep(status);
     }
     Thread.sleep(POLL_INTERVAL);

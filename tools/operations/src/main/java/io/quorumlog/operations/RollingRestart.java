@@ -181,10 +181,10 @@ public record RollingRestart(
         return;
       } else {
         waitForNextPoll(
-            "brokers %s lag in %d partitions"
+            "brokers %s lag in %d partitions%s"
                 .formatted(
                     laggingIds,
-                    laggingBrokers.stream().mapToInt(BrokerStatus::laggingPartitionCount).sum()));
+                    laggingBrokers.stream().mapToInt(BrokerStatus::laggingPartitionCount).sum(), BrokerStatus.formatSlowestCatchUp(laggingBrokers)));
       }
     }
   }

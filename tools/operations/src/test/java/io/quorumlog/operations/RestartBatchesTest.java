@@ -1,5 +1,6 @@
 package io.quorumlog.operations;
 
+import io.quorumlog.common.CatchUpProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.protocol.admin.BrokerStatus;
@@ -44,6 +45,6 @@ class RestartBatchesTest {
 
   private static BrokerStatus createBroker(
       int brokerId, String rack, int cellId, List<Integer> peerIds) {
-    return new BrokerStatus(brokerId, true, rack, cellId, peerIds, 0, 0, 0, false, false);
+    return new BrokerStatus(brokerId, true, rack, cellId, peerIds, 0, 0, 0, false, false, CatchUpProgress.NONE);
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.load;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.common.Endpoint;
@@ -163,7 +164,8 @@ public final class LoadReporter {
     long elapsedNanos = Math.max(1, nowNanos - startNanos);
     long usedCpuNanos = cpuNanos == 0 || startCpuNanos == 0 ? 0 : cpuNanos - startCpuNanos;
     long freeBytes = services.store().getCopyHeadroomBytes();
-    startNanos = nowNanos;
+    CatchUpProgress catchUp = services.replicas().getCatchUpProgress();
+startNanos = nowNanos;
     startCpuNanos = cpuNanos;
     return () -> {
       var builder = new ReportBuilder(interval, sizes);
@@ -174,7 +176,7 @@ public final class LoadReporter {
               usedCpuNanos,
               freeBytes,
               builder.getTopics(),
-              builder.listClients()),
+              builder.listClients(), catchUp),
           services.runtime().getFeatureLevel());
     };
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.operations;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.message.HealthReport;
 import io.quorumlog.metadata.BrokerConfigs;
@@ -53,6 +54,6 @@ final class BrokerStatuses {
         missingLeadershipCount,
         unreplicatedPartitionCount,
         image.getFullBrokerIds().contains(brokerId),
-        report != null && report.refusesReplicatedBatches());
+        report != null && report.refusesReplicatedBatches(), report == null ? CatchUpProgress.NONE : report.catchUp());
   }
 }

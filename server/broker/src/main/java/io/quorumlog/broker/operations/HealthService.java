@@ -1,5 +1,6 @@
 package io.quorumlog.broker.operations;
 
+import io.quorumlog.replication.Replicas;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.common.ProcessDescription;
@@ -17,7 +18,7 @@ import io.quorumlog.storage.StorageSettings;
 final class HealthService {
   private final ControllerSession session;
   private final Observer observer;
-  private final LocalReplicas replicas;
+  private final Replicas replicas;
   private final Disk disk;
   private final long minFreeBytes;
   private final Worker worker;
@@ -74,8 +75,7 @@ final class HealthService {
                     session.getBrokerEpoch(),
                     usableBytes < minFreeBytes,
                     StorageSettings.isDiskFull(usableBytes, minFreeBytes),
-                    observer.canVote(),
-                    process)),
+                    observer.canVote(), process, replicas.getCatchUpProgress())),
         _ -> connection.close());
   }
 }

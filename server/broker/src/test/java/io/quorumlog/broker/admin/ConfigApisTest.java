@@ -100,7 +100,7 @@ class ConfigApisTest {
               "min.insync.replicas=2 DEFAULT_CONFIG",
               "node.id=2 STATIC_BROKER_CONFIG",
               "replica.alter.log.dirs.io.max.bytes.per.second=9223372036854775807 DEFAULT_CONFIG",
-              "replica.reassignment.rate=52428800 DEFAULT_CONFIG",
+              "replica.reassignment.rate=9223372036854775807 DEFAULT_CONFIG",
               "replica.repair.enable=true DEFAULT_CONFIG");
     }
   }

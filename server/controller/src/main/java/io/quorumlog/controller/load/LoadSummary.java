@@ -1,5 +1,6 @@
 package io.quorumlog.controller.load;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
@@ -62,7 +63,7 @@ public record LoadSummary(
    *
    * @param loopUtilization the share of one core that its event loop uses, or 0 without traffic
    */
-  public record BrokerRow(int brokerId, Rates rates, double loopUtilization) {}
+  public record BrokerRow(int brokerId, Rates rates, double loopUtilization, CatchUpProgress catchUp) {}
 
   /** The traffic of one topic. */
   public record TopicRow(String topic, Rates rates) {}
@@ -117,7 +118,7 @@ public record LoadSummary(
           new BrokerRow(
               report.brokerId(),
               rows.stream().map(PartitionRow::rates).reduce(Rates.ZERO, Rates::add),
-              (double) report.loopCpuNanos() / report.durationNanos()));
+              (double) report.loopCpuNanos() / report.durationNanos(), report.catchUp()));
     }
     Map<String, Rates> ratesByTopic = new HashMap<>();
     partitions.forEach(row -> ratesByTopic.merge(row.topic, row.rates, Rates::add));

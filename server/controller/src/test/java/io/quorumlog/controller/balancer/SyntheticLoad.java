@@ -1,5 +1,6 @@
 package io.quorumlog.controller.balancer;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
@@ -173,8 +174,7 @@ final class SyntheticLoad {
                   TimeUnit.SECONDS.toNanos(INTERVAL_SECONDS),
                   (long) (cpuShare * INTERVAL_SECONDS * 1e9),
                   freeDiskBytes,
-                  traffic,
-                  clients));
+                  traffic, clients, CatchUpProgress.NONE));
         });
     return reports;
   }

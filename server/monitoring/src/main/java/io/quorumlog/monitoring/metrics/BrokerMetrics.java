@@ -1,5 +1,6 @@
 package io.quorumlog.monitoring.metrics;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.DurationHistogram;
@@ -21,7 +22,7 @@ public final class BrokerMetrics {
       int connectionCount,
       boolean isQuorumReachable,
       boolean isDiskNearlyFull,
-      long walPosition,
+      long walPosition, CatchUpProgress catchUp,
       TransactionStatistics transactions) {}
 
   private BrokerMetrics() {}
@@ -37,7 +38,7 @@ public final class BrokerMetrics {
                     broker.getServer().getConnectionCount(),
                     broker.isQuorumReachable(),
                     broker.getLogStore().isDiskNearlyFull(),
-                    broker.getLogStore().getSyncedPosition(),
+                    broker.getLogStore().getSyncedPosition(), broker.getReplicas().getCatchUpProgress(),
                     broker.getCoordinator().collectTransactionStatistics()));
     metrics.addGauge(
         "metadata_offset", ControllerMetrics.METADATA_OFFSET_HELP, state.image().getEndOffset());
@@ -54,8 +55,9 @@ public final class BrokerMetrics {
         "broker_wal_bytes",
         "Bytes synced to the write-ahead log, as leader or follower.",
         Map.of(Labels.EMPTY, state.walPosition()));
-    metrics.addGauges(
-        "broker_replicas",
+    metrics.addGauge("broker_catch_up_remaining_bytes", "The bytes that this broker has yet to copy for its lagging and added replicas.", state.catchUp().remainingBytes());
+metrics.addGauge("broker_catch_up_remaining_seconds", "How long that takes at the current rate.", state.catchUp().estimateRemainingSeconds());
+metrics.addGauges( "broker_replicas",
         "This broker's replicas, by their state in the metadata.",
         MetricList.labelValues("state", countReplicas(state.image(), brokerId)));
 

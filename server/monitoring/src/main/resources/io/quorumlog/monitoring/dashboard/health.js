@@ -1,6 +1,6 @@
 // The sections that say whether the cluster is healthy, what is down and what is at risk.
 import {
-  compareValues, createBadge, createElement, createNote, formatByteRate, formatCondition, formatCount, formatDuration,
+  compareValues, createBadge, createElement, createNote, formatByteRate, formatBytes, formatCondition, formatCount, formatDuration,
   formatIds, formatQuantity, formatTime, nameColumn, numberColumn, proseColumn, renderSection, renderTable, setAttributes, sumValues, textColumn,
 } from "./elements.js";
 
@@ -138,6 +138,16 @@ export function renderBrokers(view) {
       Since: numberColumn((broker) => (broker.state === "FENCED" ? findLoss(broker)?.startMillis : null), formatTime),
       Heartbeats: textColumn((broker) => (broker.isReachable ? "arrive" : "none")),
       Reason: proseColumn(describeReason),
+    },
+  });
+  const estimateMillisLeft = ({ catchUp }) => (catchUp.bytesPerSecond > 0 ? 1000 * catchUp.remainingBytes / catchUp.bytesPerSecond : null);
+  renderTable("copying", {
+    rows: view.load.brokers.filter((row) => row.catchUp.remainingBytes > 0),
+    columns: {
+      "Copying to broker": textColumn((row) => row.brokerId),
+      Remaining: numberColumn((row) => row.catchUp.remainingBytes, formatBytes),
+      Rate: numberColumn((row) => row.catchUp.bytesPerSecond, formatByteRate),
+      "Time left": numberColumn(estimateMillisLeft, formatDuration),
     },
   });
 }

@@ -1,5 +1,8 @@
 package io.quorumlog.protocol.admin;
 
+import java.util.Comparator;
+import java.util.Collection;
+import io.quorumlog.common.CatchUpProgress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +31,18 @@ public record BrokerStatus(
     int missingLeadershipCount,
     int unreplicatedPartitionCount,
     boolean refusesProducers,
-    boolean refusesReplicatedBatches) {
+    boolean refusesReplicatedBatches, CatchUpProgress catchUp) {
 
-  /** Returns values by names such as {@code 4.rack}. */
+  /** Describes the one of {@code brokers} that will copy its backlogs for the longest time. */
+public static String formatSlowestCatchUp(Collection<BrokerStatus> brokers) {
+  return brokers.stream()
+      .filter(broker -> broker.catchUp.estimateRemainingSeconds() > 0)
+      .max(Comparator.comparingLong(broker -> broker.catchUp.estimateRemainingSeconds()))
+      .map(broker -> "; broker %d is copying%s".formatted(broker.brokerId, broker.catchUp.formatClause()))
+      .orElse("");
+}
+
+/** Returns values by names such as {@code 4.rack}. */
   public Map<String, String> formatEntries() {
     Map<String, String> entries = new TreeMap<>();
     var fields = new NodeEntries(brokerId, entries);
@@ -44,7 +56,9 @@ public record BrokerStatus(
     fields.putValue("unreplicatedPartitionCount", unreplicatedPartitionCount);
     fields.putValue("refusesProducers", refusesProducers);
     fields.putValue("refusesReplicatedBatches", refusesReplicatedBatches);
-    return entries;
+    fields.putValue("catchUpRemainingBytes", catchUp.remainingBytes());
+fields.putValue("catchUpBytesPerSecond", catchUp.bytesPerSecond());
+return entries;
   }
 
   /** Reverses {@link #formatEntries} for any number of brokers. Unknown fields are ignored. */
@@ -66,6 +80,6 @@ public record BrokerStatus(
         fields.getInt("missingLeadershipCount"),
         fields.getInt("unreplicatedPartitionCount"),
         fields.getBoolean("refusesProducers"),
-        fields.getBoolean("refusesReplicatedBatches"));
+        fields.getBoolean("refusesReplicatedBatches"), fields.hasValue("catchUpRemainingBytes") ? new CatchUpProgress(Long.parseLong(fields.getString("catchUpRemainingBytes")), Long.parseLong(fields.getString("catchUpBytesPerSecond"))) : CatchUpProgress.NONE);
   }
 }

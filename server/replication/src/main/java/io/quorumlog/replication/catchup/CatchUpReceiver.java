@@ -1,5 +1,8 @@
 package io.quorumlog.replication.catchup;
 
+import io.quorumlog.runtime.PauseAwareClock;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.Varints;
@@ -19,25 +22,34 @@ final class CatchUpReceiver implements ConnectionHandler {
     @Nullable PeerLink attachReceiver(Hello hello, CatchUpReceiver receiver);
   }
 
-  private final LogStore store;
+  private final ReplicationEnvironment environment;
+private final LiveLatency liveLatency;
+private final ReceiveRate rate;
   private final Acceptor acceptor;
   private final Connection connection;
   private final AckQueue acks;
   private @Nullable PeerLink link;
+private long remainingBytes;
+private long lastFrameNanos = PauseAwareClock.NEVER;
 
   CatchUpReceiver(
-      LogStore store, FlushScheduler scheduler, Connection connection, Acceptor acceptor) {
-    this.store = store;
+      ReplicationEnvironment environment, FlushScheduler scheduler, LiveLatency liveLatency, ReceiveRate rate, Connection connection, Acceptor acceptor) { this.environment = environment; this.liveLatency = liveLatency; this.rate = rate;
     this.acceptor = acceptor;
     this.connection = connection;
-    this.acks = new AckQueue(store, scheduler);
-  }
+    this.acks = new AckQueue(environment.store(), scheduler); }
+
+/** Returns the sender's last estimate, or 0 if it has since stopped sending. */
+long getRemainingBytes() {
+  return environment.clock().hasElapsed(lastFrameNanos, environment.config().maxLagNanos()) ? 0 : remainingBytes;
+}
 
   @Override
   public void handleFrame(ByteBuf frame) {
     if (link != null) {
-      MessageLevels.readLevel(frame);
-      link.getReceiveStream().handleEntry(frame);
+      if (MessageLevels.readLevel(frame) >= FeatureLevels.CATCH_UP_FEEDBACK) { remainingBytes = Math.max(0, Varints.readLong(frame)); }
+lastFrameNanos = environment.clock().getNanos();
+rate.addBytes(frame.readableBytes());
+link.getReceiveStream().handleEntry(frame);
       acks.addFrame(true);
       sendAckIfSynced();
       return;
@@ -51,14 +63,15 @@ final class CatchUpReceiver implements ConnectionHandler {
   @Override
   public void handleClose(CloseReason reason) {
     // The sender reconciles the affected sessions again.
+remainingBytes = 0;
   }
 
   void sendAckIfSynced() {
-    if (store.isAcceptingCatchUp() && acks.advanceSyncedSequence()) {
+    if (environment.store().isAcceptingCatchUp() && acks.advanceSyncedSequence()) {
       connection.sendFrame(
           output -> {
-            MessageLevels.writeLevel(output, connection.getFeatureLevel());
-            Varints.writeLong(output, acks.getSyncedSequence());
+            int level = connection.getFeatureLevel(); MessageLevels.writeLevel(output, level); Varints.writeLong(output, acks.getSyncedSequence());
+if (level >= FeatureLevels.CATCH_UP_FEEDBACK) { Varints.writeLong(output, liveLatency.isDelayed() ? 1 : 0); }
           });
     }
   }

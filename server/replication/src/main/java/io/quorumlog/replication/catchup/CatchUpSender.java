@@ -1,5 +1,11 @@
 package io.quorumlog.replication.catchup;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.ArrayList;
+import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.MessageLevels;
@@ -20,8 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the backlogs of one peer's sessions over a connection of their own, in rotation and without
- * waiting for each chunk's acknowledgement. Sessions that block writes go first. Each frame after
- * the {@link Hello} is one {@link AppendEntry}.
+ * waiting for each chunk's acknowledgement. Sessions that block writes go first, and then those with the fewest copies.
+ *
+ * <p>Each frame after the {@link Hello} is one {@link AppendEntry}. From {@link FeatureLevels#CATCH_UP_FEEDBACK} on,
+ * the bytes that remain for the peer precede it as a varint, and an acknowledgement ends with whether the peer's live writes are delayed.
  */
 final class CatchUpSender implements ConnectionHandler {
   /** The running disk reads together have the size limit of this many full chunks. */
@@ -29,14 +37,22 @@ final class CatchUpSender implements ConnectionHandler {
 
   private static final int MAX_UNACKED_CHUNK_COUNT = 1024;
 
-  private record SentChunk(CatchUpSession session, int sizeBytes, boolean reachedEnd) {}
+  private static final long ESTIMATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+private record SentChunk(CatchUpSession session, int sizeBytes, boolean reachedEnd) {}
 
   private final ReplicationEnvironment environment;
   private final Peer peer;
   private final CatchUpThrottle throttle;
   private final CatchUpWindow window;
-  private final ArrayDeque<CatchUpSession> blockingSessions = new ArrayDeque<>();
-  private final ArrayDeque<CatchUpSession> readySessions = new ArrayDeque<>();
+  
+/** The index is the number of nodes in the ISR, or 0 for the sessions that block writes. */
+private final List<ArrayDeque<CatchUpSession>> readyQueues = new ArrayList<>(List.of(new ArrayDeque<>()));
+
+/** All sessions with a backlog, and those that have ended since the last estimate. */
+private final Set<CatchUpSession> sessions = new LinkedHashSet<>();
+
+
   private final ArrayDeque<CatchUpSession> throttledSessions = new ArrayDeque<>();
   private final ArrayDeque<SentChunk> unackedChunks = new ArrayDeque<>();
   private @Nullable Connection connection;
@@ -49,6 +65,9 @@ final class CatchUpSender implements ConnectionHandler {
 
   private long maxReadingBytes = 1;
   private long lastProgressNanos;
+private long remainingBytes;
+private long estimateNanos;
+private boolean isPeerDelayed;
 
   CatchUpSender(ReplicationEnvironment environment, Peer peer, CatchUpThrottle throttle) {
     this.environment = environment;
@@ -71,15 +90,20 @@ final class CatchUpSender implements ConnectionHandler {
   void enqueueSession(CatchUpSession session) {
     if (!hasBacklog()) {
       window.handleCatchUpStart();
-    }
+isPeerDelayed = false;
+sessions.clear();
+remainingBytes = 0;
+estimateNanos = environment.clock().getNanos(); }
+sessions.add(session);
+remainingBytes += estimateBacklogBytes(session);
     selectQueue(session).add(session);
     sendChunks();
   }
 
   @Override
   public void handleFrame(ByteBuf frame) {
-    MessageLevels.readLevel(frame);
-    long sequence = Varints.readLong(frame);
+    int level = MessageLevels.readLevel(frame); long sequence = Varints.readLong(frame);
+isPeerDelayed = level >= FeatureLevels.CATCH_UP_FEEDBACK && Varints.readLong(frame) != 0;
     if (sequence <= ackedSequence || sequence > ackedSequence + unackedChunks.size()) {
       throw new MalformedMessageException(
           "catch-up sequence=%d does not follow %d with %d chunks in flight"
@@ -102,7 +126,25 @@ final class CatchUpSender implements ConnectionHandler {
     abortUnackedChunks();
   }
 
-  void checkTimeout() {
+  /** Called once per monitor interval. */
+void adaptPace(boolean areLocalWritesDelayed) {
+  if (!hasBacklog()) {
+    sessions.clear();
+    return;
+  }
+  boolean isDelayed = (areLocalWritesDelayed || isPeerDelayed) && readyQueues.getFirst().isEmpty();
+  if (isDelayed) {
+    environment.runtime().countEvent("replication.catch_up_slowed");
+  }
+  window.adaptSize(isDelayed);
+  if (environment.clock().hasElapsed(estimateNanos, ESTIMATE_INTERVAL_NANOS)) {
+    estimateNanos = environment.clock().getNanos();
+    sessions.removeIf(session -> !session.isCatchingUp());
+    remainingBytes = sessions.stream().mapToLong(CatchUpSender::estimateBacklogBytes).sum();
+  }
+}
+
+void checkTimeout() {
     if (!unackedChunks.isEmpty()
         && environment.clock().hasElapsed(lastProgressNanos, environment.config().maxLagNanos())) {
       abortUnackedChunks();
@@ -125,11 +167,24 @@ final class CatchUpSender implements ConnectionHandler {
   }
 
   private ArrayDeque<CatchUpSession> selectQueue(CatchUpSession session) {
-    return session.isBlockingWrites() ? blockingSessions : readySessions;
+    var state = session.getPartitionState();
+int index = session.isBlockingWrites() ? 0 : state.countNodes(state.isrMask());
+while (readyQueues.size() <= index) { readyQueues.add(new ArrayDeque<>()); }
+return readyQueues.get(index); }
+
+private @Nullable ArrayDeque<CatchUpSession> findReadyQueue() {
+  for (ArrayDeque<CatchUpSession> queue : readyQueues) {
+    if (!queue.isEmpty()) { return queue; }
   }
+  return null;
+}
+
+private static long estimateBacklogBytes(CatchUpSession session) {
+  return session.getLog().estimateBytesFrom(session.getSentOffset());
+}
 
   private boolean hasReadySessions() {
-    return !blockingSessions.isEmpty() || !readySessions.isEmpty();
+    return findReadyQueue() != null;
   }
 
   private void abortUnackedChunks() {
@@ -146,9 +201,9 @@ final class CatchUpSender implements ConnectionHandler {
     while (hasReadySessions()
         && readingBytes < maxReadingBytes
         && readCount + unackedChunks.size() < MAX_UNACKED_CHUNK_COUNT
-        && unackedBytes < window.getSizeBytes()) {
+        && unackedBytes + readingBytes < window.getSizeBytes()) {
       CatchUpSession session =
-          (blockingSessions.isEmpty() ? readySessions : blockingSessions).remove();
+          Objects.requireNonNull(findReadyQueue()).remove();
       if (session.isCatchingUp() && !restartIfOvertaken(session)) {
         readChunk(session);
       }
@@ -170,7 +225,7 @@ final class CatchUpSender implements ConnectionHandler {
       session.finishCatchUp();
       return;
     }
-    int chunkBytes = throttle.computeChunkBytes(session);
+    int chunkBytes = throttle.computeChunkBytes(session, window.getChunkBytes());
     if (chunkBytes == 0) {
       environment.runtime().countEvent("replication.catch_up_throttled");
       throttledSessions.add(session);
@@ -249,10 +304,11 @@ final class CatchUpSender implements ConnectionHandler {
     }
     unackedChunks.add(new SentChunk(session, sizeBytes, reachedEnd));
     unackedBytes += sizeBytes;
-    connection.sendFrame(
-        output -> {
-          MessageLevels.writeLevel(output, environment.runtime().getFeatureLevel());
-          session.writeCatchUpEntry(output, slice);
+boolean isLastChunk = !hasReadySessions() && throttledSessions.isEmpty() && readCount == 0;
+remainingBytes = isLastChunk ? 0 : Math.max(1, remainingBytes - sizeBytes);
+connection.sendFrame( output -> { int level = environment.runtime().getFeatureLevel(); MessageLevels.writeLevel(output, level);
+if (level >= FeatureLevels.CATCH_UP_FEEDBACK) { Varints.writeLong(output, remainingBytes); }
+session.writeCatchUpEntry(output, slice);
         });
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.catchup;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.BacklogChannel;
 import io.quorumlog.replication.link.Hello;
@@ -18,6 +19,8 @@ public final class CatchUpService {
   private final ReplicationEnvironment environment;
   private final FlushScheduler scheduler;
   private final Peers peers;
+private final LiveLatency liveLatency = new LiveLatency();
+private final ReceiveRate receiveRate = new ReceiveRate();
   private final Map<PeerLink, Channel> channelsByLink = new LinkedHashMap<>();
 
   public CatchUpService(ReplicationEnvironment environment, FlushScheduler scheduler, Peers peers) {
@@ -31,9 +34,27 @@ public final class CatchUpService {
     getChannel(link).sender.enqueueSession(session);
   }
 
+  public CatchUpProgress getProgress() {
+    long remainingBytes = 0;
+    for (Channel channel : channelsByLink.values()) {
+      remainingBytes += channel.receiver == null ? 0 : channel.receiver.getRemainingBytes();
+    }
+    return remainingBytes == 0 ? CatchUpProgress.NONE : new CatchUpProgress(remainingBytes, receiveRate.getBytesPerSecond());
+  }
+
+  /** Adapts the pace of each sender to the live writes of the last monitor interval. */
+  public void handleMonitorRun() {
+    boolean isReceiving = getProgress().remainingBytes() > 0;
+    receiveRate.finishInterval(environment.config().getMonitorIntervalNanos(), isReceiving);
+    liveLatency.addSample(
+        peers.drainPeakAckLatencyNanos(),
+        isReceiving || channelsByLink.values().stream().anyMatch(channel -> channel.sender.hasBacklog()));
+    channelsByLink.values().forEach(channel -> channel.sender.adaptPace(liveLatency.isDelayed()));
+  }
+
   /** Returns the handler of a catch-up connection that a peer has opened. */
   public ConnectionHandler acceptConnection(Connection connection) {
-    return new CatchUpReceiver(environment.store(), scheduler, connection, this::attachReceiver);
+    return new CatchUpReceiver(environment, scheduler, liveLatency, receiveRate, connection, this::attachReceiver);
   }
 
   /** Returns the live link of the sender of {@code hello}, or null to refuse the connection. */

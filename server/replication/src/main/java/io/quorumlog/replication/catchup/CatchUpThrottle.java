@@ -73,9 +73,7 @@ final class CatchUpThrottle {
   /**
    * Returns the most bytes that the next chunk of {@code session} may have, or 0 if it must wait.
    */
-  int computeChunkBytes(CatchUpSession session) {
-    // Live batches wait behind each chunk on both event loops, so it is smaller than a live frame.
-    int chunkBytes = Math.max(1, environment.config().chunkBytes() / 4);
+  int computeChunkBytes(CatchUpSession session, int maxBytes) { int chunkBytes = maxBytes;
     for (Budget budget : listBudgets(session)) {
       chunkBytes = Math.min(chunkBytes, budget.computeChunkBytes());
     }

@@ -4,15 +4,26 @@ import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.runtime.PauseAwareClock;
 
 /**
- * The limit on the unacknowledged catch-up bytes to one peer. A small window keeps the follower's
- * syncs, which live traffic shares, short. It doubles only while the backlogs together are sent at
- * less than twice the rate at which they grow. One partition's rate is not used, because it shares
- * the window with all others.
+ * The limit on the catch-up bytes that are being read for one peer, or await its acknowledgement. It
+ * grows until live writes are delayed, and shrinks while they are (journal/rebuild.md).
+ *
+ * <p>Its minimum doubles while the backlogs together are sent at less than twice the rate at which
+ * they grow, so a catch-up always ends. One partition's rate is not used, because it shares the
+ * window with all others.
  */
 final class CatchUpWindow {
-  private final ReplicationEnvironment environment;
+  private static final double GROWTH_PER_INTERVAL = 1.15;
+private static final double DECAY_PER_INTERVAL = 0.7;
+
+// These divide replica.window.bytes.
+private static final int MIN_SIZE_DIVISOR = 32;
+private static final int INITIAL_SIZE_DIVISOR = 8;
+private static final int MAX_PACED_SIZE_DIVISOR = 2;
+
+private final ReplicationEnvironment environment;
   private final Runnable onSampleStart;
-  private long sizeBytes;
+  private double pacedBytes;
+private long minBytes;
   private long overtakenNanos = PauseAwareClock.NEVER;
   private long sampleStartNanos;
   private long sampledSentBytes;
@@ -25,15 +36,30 @@ final class CatchUpWindow {
   }
 
   long getSizeBytes() {
-    return sizeBytes;
+    return Math.max(minBytes, (long) pacedBytes); }
+
+  /** Live batches wait behind each chunk on both event loops, so chunks grow only with the window. */
+  int getChunkBytes() {
+    int maxBytes = environment.config().chunkBytes();
+    return Math.clamp(getSizeBytes() / 8, Math.max(1, maxBytes / 4), maxBytes);
+  }
+
+  /** Called once per monitor interval while there is a backlog. */
+  void adaptSize(boolean areWritesDelayed) {
+    int windowBytes = environment.config().windowBytes();
+    pacedBytes =
+        Math.clamp(
+            pacedBytes * (areWritesDelayed ? DECAY_PER_INTERVAL : GROWTH_PER_INTERVAL),
+            (double) windowBytes / MIN_SIZE_DIVISOR,
+            (double) windowBytes / MAX_PACED_SIZE_DIVISOR);
   }
 
   /** Called when a backlog appears while there is no other. */
   void handleCatchUpStart() {
     if (overtakenNanos == PauseAwareClock.NEVER
         || environment.clock().hasElapsed(overtakenNanos, environment.config().maxLagNanos())) {
-      sizeBytes = Math.max(1, environment.config().windowBytes() / 16);
-    }
+      minBytes = Math.max(1, environment.config().windowBytes() / MIN_SIZE_DIVISOR); }
+pacedBytes = (double) environment.config().windowBytes() / INITIAL_SIZE_DIVISOR;
     startSample();
   }
 
@@ -72,6 +98,6 @@ final class CatchUpWindow {
   private void doubleSize() {
     environment.runtime().countEvent("replication.catch_up_window_doubled");
     // Appends are limited by the live window, so twice that always gains on them.
-    sizeBytes = Math.min(2 * sizeBytes, 2L * environment.config().windowBytes());
+    minBytes = Math.min(2 * getSizeBytes(), 2L * environment.config().windowBytes());
   }
 }

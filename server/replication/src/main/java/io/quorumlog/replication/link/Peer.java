@@ -120,7 +120,10 @@ public final class Peer {
     }
   }
 
-  /** Returns 0 unless the peer is alive and has warmed up. */
+  /** Records the delay of an acknowledgement for which writes may have waited. */
+void recordLiveLatency(long latencyNanos) { peers.recordLiveLatency(latencyNanos); }
+
+/** Returns 0 unless the peer is alive and has warmed up. */
   long getMeanAckLatencyNanos() {
     return warmup == null && health.isReachable() ? meanAckLatencyNanos : 0;
   }

@@ -31,7 +31,8 @@ public final class Peers {
   private final DelayHistory localSyncDelays = new DelayHistory();
   private int[] removablePeerIds = {};
   private long medianDelayNanos;
-  private long lastSessionId;
+  private long peakAckLatencyNanos;
+private long lastSessionId;
   private boolean stopping;
 
   public Peers(
@@ -148,7 +149,12 @@ public final class Peers {
     return maxGrade;
   }
 
-  public void checkPeers() {
+  void recordLiveLatency(long latencyNanos) { peakAckLatencyNanos = Math.max(peakAckLatencyNanos, latencyNanos); }
+
+/** Returns the slowest live acknowledgement since the previous call, or 0. */
+public long drainPeakAckLatencyNanos() { long latencyNanos = peakAckLatencyNanos; peakAckLatencyNanos = 0; return latencyNanos; }
+
+public void checkPeers() {
     peersById.values().removeIf(Peer::closeIfUnused);
     updateMedianDelay();
     for (Peer peer : List.copyOf(peersById.values())) {

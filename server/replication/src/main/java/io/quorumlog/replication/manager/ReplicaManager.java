@@ -1,5 +1,6 @@
 package io.quorumlog.replication.manager;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -152,8 +153,9 @@ public final class ReplicaManager implements Replicas {
     return replicas.get(partitionId);
   }
 
-  @Override
-  public boolean isIsolated() {
+  @Override public CatchUpProgress getCatchUpProgress() { return services.catchUp().getProgress(); }
+
+@Override public boolean isIsolated() {
     return isolation.isIsolated();
   }
 
@@ -307,7 +309,8 @@ public final class ReplicaManager implements Replicas {
         .tickInterval()
         .adaptToLoad(
             environment.loop().getNanos(), peers.getPeerCount(), peers.getMaxPressureGrade());
-    peers.checkPeers();
+    services.catchUp().handleMonitorRun();
+peers.checkPeers();
     fencingDialer.handleMonitorRun();
 
     services.proposer().reviewLeaders();

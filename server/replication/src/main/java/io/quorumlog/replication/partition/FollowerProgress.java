@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.replication.ReplicationConfig;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -89,7 +90,9 @@ final class FollowerProgress implements Follower, PeerReplica {
     return minPartitionEpoch;
   }
 
-  LeaderState getLeader() {
+  ReplicationConfig getConfig() { return environment.config(); }
+
+LeaderState getLeader() {
     return leader;
   }
 

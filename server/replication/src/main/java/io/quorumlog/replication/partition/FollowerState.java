@@ -250,12 +250,12 @@ final class FollowerState implements ReceiveSession {
       replica.stopFollowing(false);
       return;
     }
-    if (entry.batches.isReadable()) {
-      services
+    long previousHighWatermark = log.getHighWatermark();
+if (entry.batches.isReadable()) { services
           .scheduler()
           .recordAppend(BatchHeader.getBatchSizeBytes(entry.batches, entry.batches.readerIndex()));
-      log.appendBatches(entry.batches);
-    }
+      log.appendBatches(entry.batches, entry.highWatermark); }
+boolean hasCommittedBlocks = log.getHighWatermark() > previousHighWatermark;
     if (log.getEndOffset() >= caughtUpOffset) {
       caughtUpOffset = Long.MAX_VALUE;
       log.setCaughtUpEpoch(leaderEpoch);
@@ -266,11 +266,10 @@ final class FollowerState implements ReceiveSession {
             .waitForSync(() -> divergedRecords.deleteBackup(replica.getPartitionId()));
       }
     }
-    applyOffsets(entry);
-  }
+    applyOffsets(entry); if (hasCommittedBlocks) { replica.publishHighWatermark(); } }
 
-  /**
-   * Returns false if this log may hold a record whose tombstone the leader has removed. Copying on
+/**
+ * Returns false if this log may hold a record whose tombstone the leader has removed. Copying on
    * would resurrect that key.
    */
   private boolean adoptTombstoneHorizon(long leaderHorizon) {

@@ -1,5 +1,7 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.replication.ReplicationConfig;
+import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -425,7 +427,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
   private void startSending(ControlMessage.Start start, boolean isSnapshotRequested) {
     if (isSnapshotRequested
         || (start.offset() > 0 && start.prefix() != ControlMessage.Prefix.MATCHING)
-        || start.offset() < leader.getLog().getCompactedOffset()) {
+        || start.offset() < leader.getLog().getCompactedOffset() || isLongCopy(start.offset())) {
       state = State.SENDING_SNAPSHOT;
       snapshotStart = start;
       wasLeaderDamaged = leader.isDamaged();
@@ -436,8 +438,18 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     }
   }
 
-  @Override
-  public @Nullable StateSnapshot openSnapshot() {
+  /**
+   * Returns whether a snapshot is cheaper than deriving its state from the batches, which the
+   * follower can then store in blocks. A follower with records must discard its own state for it.
+   */
+  private boolean isLongCopy(long fromOffset) {
+    ReplicationConfig config = follower.getConfig();
+    return leader.getStoredFeatureLevel() >= FeatureLevels.BLOCK_ENTRIES
+        && !follower.isElectable()
+        && log.estimateBytesFrom(fromOffset) >= (fromOffset <= log.getStartOffset() ? config.chunkBytes() : 8L * config.windowBytes());
+  }
+
+  @Override public @Nullable StateSnapshot openSnapshot() {
     return leader.isReplicating()
         ? leader.getLog().openSnapshot(Objects.requireNonNull(snapshotStart).offset())
         : null;

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import java.util.NavigableMap;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.file.OpenFiles;
@@ -75,14 +76,17 @@ final class SkippedProducers {
   private static List<SkippedData.Batch> addLogProducers(
       LogState log, ProducerScan scan, SegmentReader reader, List<SkippedData.Batch> batches)
       throws IOException {
-    Map<Long, List<StoredProducer>> producersByEndOffset = new HashMap<>();
-    batches.forEach(batch -> producersByEndOffset.put(batch.endOffset(), List.of()));
+    NavigableMap<Long, SkippedData.Batch> batchesByEndOffset = new TreeMap<>();
+batches.forEach(batch -> batchesByEndOffset.put(batch.endOffset(), batch));
+// A skipped block has several batches.
+NavigableMap<Long, StoredProducer> producersByEndOffset = new TreeMap<>();
     Consumer<StoredProducer> collector =
         part ->
             part.splitIntoBatches()
                 .forEach(
-                    single ->
-                        producersByEndOffset.replace(single.getLastEndOffset(), List.of(single)));
+                    single -> {
+var skipped = batchesByEndOffset.ceilingEntry(single.getLastEndOffset());
+if (skipped != null && single.getLastEndOffset() > skipped.getValue().fromOffset()) { producersByEndOffset.put(single.getLastEndOffset(), single); } });
     List<ProducerFile> lostFiles = new ArrayList<>();
     while (!scan.isFinished()) {
       scan.readParts(new ProducerFileReader(reader, _ -> {}, lostFiles::add)).forEach(collector);
@@ -93,8 +97,9 @@ final class SkippedProducers {
     List<SkippedData.Batch> result = new ArrayList<>();
     for (SkippedData.Batch batch : batches) {
       List<StoredProducer> producers =
-          Objects.requireNonNull(producersByEndOffset.get(batch.endOffset()));
-      result.add(isStateComplete || !producers.isEmpty() ? batch.withProducers(producers) : batch);
+          List.copyOf(producersByEndOffset.subMap(batch.fromOffset(), false, batch.endOffset(), true).values());
+boolean isSingleBatchKnown = !producers.isEmpty() && batch.endOffset() > log.blockEndOffset;
+result.add(isStateComplete || isSingleBatchKnown ? batch.withProducers(producers) : batch);
     }
     return result;
   }

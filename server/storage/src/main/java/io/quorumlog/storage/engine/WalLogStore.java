@@ -68,6 +68,7 @@ public final class WalLogStore implements LogStore {
   private final DiskSpaceMonitor diskSpace;
   private final Scrubber scrubber;
   private final long checkpointIntervalMillis;
+private final int maxBlockBytes;
   private final boolean hasLostSyncedData;
   private final long recoveredPosition;
   private final NavigableMap<PartitionId, WalPartitionLog> logs = new TreeMap<>();
@@ -97,8 +98,8 @@ public final class WalLogStore implements LogStore {
             recovered.checkpoint().runningMillis(),
             settings.get(StorageSettings.PRODUCER_EXPIRATION));
     this.checkpointIntervalMillis = settings.get(StorageSettings.CHECKPOINT_INTERVAL).toMillis();
-    this.wal =
-        new WriteAheadLog(
+    this.maxBlockBytes = settings.get(StorageSettings.INDEX_INTERVAL_BYTES);
+this.wal = new WriteAheadLog(
             runtime,
             loop,
             settings,
@@ -401,7 +402,11 @@ public final class WalLogStore implements LogStore {
     return diskSpace.getHeadroomBytes() / Math.max(1, logs.size());
   }
 
-  RunningClock getClock() {
+  int getMaxBlockBytes() { return maxBlockBytes; }
+
+void countBlock() { runtime.countEvent("storage.block_appended"); }
+
+RunningClock getClock() {
     return clock;
   }
 

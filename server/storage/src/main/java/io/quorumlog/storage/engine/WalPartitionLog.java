@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.state.BatchBlock;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -370,13 +371,20 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
-  public void appendBatches(ByteBuf batches) {
-    checkBatches(batches);
+  public void appendBatches(ByteBuf batches, long committedOffset) { checkBatches(batches);
+long maxBlockOffset = store.getFeatureLevel() >= FeatureLevels.BLOCK_ENTRIES ? Math.min(committedOffset, state.snapshot.offset()) : 0;
     for (int index = batches.readerIndex(); index < batches.writerIndex(); ) {
       int sizeBytes = BatchHeader.getBatchSizeBytes(batches, index);
       markStored();
-      long position = wal.appendBatch(partitionId, state.highWatermark, batches, index, sizeBytes);
-      state.applyBatch(batches, index, position, store.getCoarseTimeMillis());
+      BatchBlock block = state.endOffset < maxBlockOffset ? BatchBlock.findBlock(batches, index, maxBlockOffset, store.getMaxBlockBytes()) : null;
+long position;
+if (block != null && block.batchCount() > 1) {
+ sizeBytes = block.sizeBytes();
+ position = wal.appendBlock(partitionId, block, batches, index);
+ state.applyBlock(batches, index, position, sizeBytes, block.value());
+ store.countBlock();
+} else {
+ position = wal.appendBatch(partitionId, state.highWatermark, batches, index, sizeBytes); state.applyBatch(batches, index, position, store.getCoarseTimeMillis()); }
       store.getCheckpointer().countAppendedBatch(position);
       loggedHighWatermark = state.highWatermark;
       index += sizeBytes;
@@ -564,7 +572,8 @@ final class WalPartitionLog implements PartitionLog {
   /** Returns a copy of the state without the cached batches that are in segments. */
   LogState copyState() {
     LogState copy = LogState.fromStored(state.toStored(partitionId));
-    copy.tail.removeFirst(copy.tail.findBatch(copy.getCheckpointedOffset()));
+    copy.blockEndOffset = state.blockEndOffset;
+copy.tail.removeFirst(copy.tail.findBatch(copy.getCheckpointedOffset()));
     return copy;
   }
 

@@ -97,7 +97,10 @@ public final class LogState {
   /** All later batches, and those in segments that are still cached. */
   public TailIndex tail = new TailIndex(0);
 
-  public TombstoneState tombstones = TombstoneState.NONE;
+  /** Only the entries of {@link #tail} up to this offset can be a {@link BatchBlock}. It is not stored. */
+public long blockEndOffset;
+
+public TombstoneState tombstones = TombstoneState.NONE;
 
   /** The tombstone horizon that the batches copied from a leader already had. */
   public long inheritedHorizon;
@@ -337,7 +340,16 @@ public final class LogState {
     }
   }
 
-  /** Applies the type and value of a WAL entry. */
+  /** Like {@link #applyBatch}, for a {@link BatchBlock} of which only the first header is present. */
+public void applyBlock(ByteBuf batches, int firstIndex, long position, int sizeBytes, long value) {
+  epochs.addBatch(batches.getInt(firstIndex + BatchHeader.LEADER_EPOCH), endOffset);
+  endOffset = BatchBlock.getEndOffset(batches, firstIndex, value);
+  highWatermark = endOffset;
+  blockEndOffset = endOffset;
+  tail.addBatch(endOffset, position, sizeBytes, BatchBlock.getMaxTimestamp(batches, firstIndex, value));
+}
+
+/** Applies the type and value of a WAL entry. */
   public void applyEntry(WalEntry.Type type, long value) {
     switch (type) {
       case BATCH, HIGH_WATERMARK -> highWatermark = Math.max(highWatermark, value);
@@ -376,7 +388,7 @@ public final class LogState {
         snapshot = new SnapshotState(SnapshotState.Phase.RECEIVING, value);
       }
       case SNAPSHOT_ABANDONED -> abandonSnapshot();
-      case DELETED_BATCH, SNAPSHOT_CHUNK, UNREADABLE_OFFSETS, REPAIRED_OFFSETS -> {}
+      case DELETED_BATCH, SNAPSHOT_CHUNK, BLOCK, UNREADABLE_OFFSETS, REPAIRED_OFFSETS -> {}
       case DELETE, LOSS_ACKNOWLEDGED, FEATURE_LEVEL ->
           throw new InvariantViolationException(
               "entry type=%s applies to the store, not to a log".formatted(type));
@@ -560,6 +572,7 @@ public final class LogState {
     transactions = null;
     extents = List.of();
     tail = new TailIndex(offset);
+blockEndOffset = 0;
     tombstones = TombstoneState.NONE;
     inheritedHorizon = 0;
   }

@@ -105,11 +105,14 @@ public final class FrameReader {
     byte[] bytes = new byte[sizeBytes];
     readRange(frame, position, sizeBytes, 0, ByteBuffer.wrap(bytes), 0);
     ByteBuf batch = Unpooled.wrappedBuffer(bytes);
-    if (sizeBytes < BatchHeader.SIZE_BYTES
-        || BatchHeader.getBatchSizeBytes(batch, 0) != sizeBytes) {
-      throw new DamagedDataException(
-          "no batch of sizeBytes=%d starts at WAL position=%d".formatted(sizeBytes, position));
-    }
+    // The entry of a BatchBlock has several batches.
+int index = 0;
+do {
+ int batchBytes = sizeBytes - index < BatchHeader.SIZE_BYTES ? 0 : BatchHeader.getBatchSizeBytes(batch, index);
+ if (batchBytes < BatchHeader.SIZE_BYTES || batchBytes > sizeBytes - index) {
+  throw new DamagedDataException("no batch of sizeBytes=%d starts at WAL position=%d".formatted(sizeBytes, position)); }
+ index += batchBytes;
+} while (index < sizeBytes);
     return batch;
   }
 

@@ -190,7 +190,7 @@ final class StoreHarness {
     PartitionLog target = openLog(targetIndex);
     target.resetTo(source.getStartOffset());
     installSnapshot(source.openSnapshot(0), target);
-    target.appendBatches(readAll(source));
+    target.appendBatches(readAll(source), source.getHighWatermark());
     target.advanceHighWatermark(source.getHighWatermark());
   }
 

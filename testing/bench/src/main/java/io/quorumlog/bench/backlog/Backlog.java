@@ -28,6 +28,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class Backlog {
   private static final int READER_COUNT = 2;
+private static final int MAX_PASS_COUNT = 2;
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
@@ -39,6 +40,10 @@ public final class Backlog {
   private final long[] recordCounts;
   private long sizeBytes;
 
+/** The checker counts each pass over the records as a group of its own. */
+private int passIndex;
+
+
   public Backlog(
       Workload workload, TopicSet topics, String bootstrapServers, Violations violations) {
     this.workload = workload;
@@ -47,7 +52,7 @@ public final class Backlog {
     this.violations = violations;
     checker =
         new RecordChecker(
-            topics.getPartitionCount(), topics::getTopicPartition, 1, 1, _ -> true, violations);
+            topics.getPartitionCount(), topics::getTopicPartition, 1, MAX_PASS_COUNT, _ -> true, violations);
     recordCounts = new long[topics.getPartitionCount()];
   }
 
@@ -109,8 +114,8 @@ public final class Backlog {
       readers.getLast().startWithIdleTimeout(PROGRESS_TIMEOUT);
     }
     for (ConsumerLoop reader : readers) {
-      reader.waitUntilStopped();
-    }
+      reader.waitUntilStopped(); }
+passIndex++;
   }
 
   private ConsumerLoop createReader(int readerIndex) {
@@ -148,7 +153,7 @@ public final class Backlog {
     for (TopicPartition partition : records.partitions()) {
       int index = topics.getPartitionIndex(partition.topic(), partition.partition());
       for (ConsumerRecord<byte[], ByteBuffer> record : records.records(partition)) {
-        if (checker.checkDelivery(0, index, record.offset(), record.value())) {
+        if (checker.checkDelivery(passIndex, index, record.offset(), record.value())) {
           deliveredCount++;
         }
       }
