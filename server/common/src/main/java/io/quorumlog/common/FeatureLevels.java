@@ -30,12 +30,18 @@ public final class FeatureLevels {
   /** The lowest level whose listed deletions have topic ids. */
   public static final int DELETED_TOPIC_IDS = 6;
 
-
-  /** The lowest level whose catch-up messages report the backlog's size and delays of live writes. */
+  /**
+   * The lowest level whose catch-up messages report the backlog's size and delays of live writes.
+   */
   public static final int CATCH_UP_FEEDBACK = 7;
 
   /** The lowest level at which one WAL entry may hold several copied batches. */
   public static final int BLOCK_ENTRIES = 7;
+
+  /**
+   * The lowest level at which a checkpoint may keep its segments and extents in a manifest file.
+   */
+  public static final int MANIFEST_FILES = 7;
 
   /** The lowest level at which a node may have several data directories: see {@link BrokerIds}. */
   public static final int SEVERAL_DIRECTORIES = 7;

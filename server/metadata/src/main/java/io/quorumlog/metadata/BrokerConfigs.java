@@ -38,7 +38,8 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
   public static final Setting<Long> REASSIGNMENT_RATE =
       defineRate(
           "replica.reassignment.rate",
-          Long.MAX_VALUE, "The most bytes per second that a broker sends, and receives, to fill added replicas that no other throttle covers. Copies also slow down while they delay writes. New records come on top, so a move always ends.");
+          Long.MAX_VALUE,
+          "The most bytes per second that a broker sends, and receives, to fill added replicas that no other throttle covers. Copies also slow down while they delay writes. New records come on top, so a move always ends.");
   public static final Setting<Boolean> CORDONED =
       new Setting<>(
           "cordoned.log.dirs",

@@ -47,9 +47,11 @@ public interface Replicas extends LocalReplicas {
    */
   void leaveFollowedIsrs(Runnable onComplete);
 
-  default CatchUpProgress getCatchUpProgress() { return CatchUpProgress.NONE; }
+  default CatchUpProgress getCatchUpProgress() {
+    return CatchUpProgress.NONE;
+  }
 
-/** Returns the time according to this broker and its peers. */
+  /** Returns the time according to this broker and its peers. */
   default ClockRange getClockRange() {
     return ClockRange.UNKNOWN;
   }

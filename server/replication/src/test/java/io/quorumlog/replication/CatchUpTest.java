@@ -1,8 +1,8 @@
 package io.quorumlog.replication;
 
-import io.quorumlog.common.CatchUpProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.simulated.SimulatedDisk;
 import java.time.Duration;
@@ -58,7 +58,9 @@ class CatchUpTest {
 
   @Test
   void copiesPartitionWithFewestInSyncReplicasFirst() {
-    TestCluster large = new TestCluster(4, 4, Map.of("replica.chunk.bytes", "400", "replica.window.bytes", "16384"));
+    TestCluster large =
+        new TestCluster(
+            4, 4, Map.of("replica.chunk.bytes", "400", "replica.window.bytes", "16384"));
     PartitionId wide = large.createPartition(1, 2, 3, 4);
     PartitionId narrow = large.createPartition(1, 2, 4);
     large.crashAndFence(4);
@@ -69,8 +71,11 @@ class CatchUpTest {
     }
 
     large.restartBroker(4);
-    large.simulator.waitUntil("the replicas are open", () -> large.getBroker(4).replicas().getReplica(narrow) != null);
-    large.simulator.waitUntil("the narrow partition is copied", () -> large.getBroker(4).getLog(narrow).getEndOffset() == batchCount);
+    large.simulator.waitUntil(
+        "the replicas are open", () -> large.getBroker(4).replicas().getReplica(narrow) != null);
+    large.simulator.waitUntil(
+        "the narrow partition is copied",
+        () -> large.getBroker(4).getLog(narrow).getEndOffset() == batchCount);
 
     assertThat(large.getBroker(4).getLog(wide).getEndOffset()).isLessThan(batchCount / 2);
     large.waitForIsr(wide, 1, 2, 3, 4);
@@ -83,11 +88,14 @@ class CatchUpTest {
 
     CatchUpProgress progress = slow.getBroker(3).replicas().getCatchUpProgress();
     long startNanos = slow.simulator.getNanos();
-    slow.simulator.waitUntil("the copy ends", () -> slow.getBroker(3).replicas().getCatchUpProgress().remainingBytes() == 0);
+    slow.simulator.waitUntil(
+        "the copy ends",
+        () -> slow.getBroker(3).replicas().getCatchUpProgress().remainingBytes() == 0);
 
     double seconds = (slow.simulator.getNanos() - startNanos) / 1e9;
     assertThat(seconds).isGreaterThan(2);
-    assertThat((double) progress.remainingBytes() / progress.bytesPerSecond()).isBetween(0.6 * seconds, 1.6 * seconds);
+    assertThat((double) progress.remainingBytes() / progress.bytesPerSecond())
+        .isBetween(0.6 * seconds, 1.6 * seconds);
   }
 
   @Test
@@ -108,23 +116,30 @@ class CatchUpTest {
       copiedBytes[phase] += slow.getBroker(3).store().getAppendedPosition();
     }
 
-    assertThat(copiedBytes[1]).isPositive().isLessThan(copiedBytes[0] / 3).isLessThan(copiedBytes[2] / 2);
+    assertThat(copiedBytes[1])
+        .isPositive()
+        .isLessThan(copiedBytes[0] / 3)
+        .isLessThan(copiedBytes[2] / 2);
   }
 
   /** Starts a copy of 3 MB to broker 3, whose window and syncs allow about 600 kB/s. */
   private static TestCluster createSlowCopy() {
-    TestCluster slow = new TestCluster(4, 3, Map.of("replica.chunk.bytes", "1000", "replica.window.bytes", "32768"));
+    TestCluster slow =
+        new TestCluster(
+            4, 3, Map.of("replica.chunk.bytes", "1000", "replica.window.bytes", "32768"));
     PartitionId partitionId = slow.createPartition(1, 2, 3);
     slow.crashAndFence(3);
     for (int value = 0; value < 3000; value++) {
-      slow.startAppend(1, partitionId, TestBatches.createBatch(value, -1, -1, 1, 900)).waitForResult();
+      slow.startAppend(1, partitionId, TestBatches.createBatch(value, -1, -1, 1, 900))
+          .waitForResult();
     }
     slow.getMachine(3).getDisk().setSyncLatency(Duration.ofMillis(12), Duration.ofMillis(12));
     slow.restartBroker(3);
     return slow;
   }
 
-  @Test void admitsSlowestFollowerOfBusyPartition() {
+  @Test
+  void admitsSlowestFollowerOfBusyPartition() {
     cluster.controller.fenceBroker(3);
     cluster.controller.activateBroker(3);
     cluster.getMachine(3).getDisk().setSyncLatency(Duration.ofMillis(15), Duration.ofMillis(15));

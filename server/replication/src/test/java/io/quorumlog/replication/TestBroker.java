@@ -34,8 +34,8 @@ record TestBroker(
           EventLoop loop = runtime.createEventLoop("main");
           LogStore store = WalLogStore.open(runtime, loop, brokerSettings);
           runtime.setFeatureLevel(FeatureLevels.LATEST);
-loop.execute(() -> store.raiseFeatureLevel(FeatureLevels.LATEST));
-ScriptedSession session = new ScriptedSession(controller, loop, brokerId, incarnationId);
+          loop.execute(() -> store.raiseFeatureLevel(FeatureLevels.LATEST));
+          ScriptedSession session = new ScriptedSession(controller, loop, brokerId, incarnationId);
           return new TestBroker(
               runtime,
               brokerId,

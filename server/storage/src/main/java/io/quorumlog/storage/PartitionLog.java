@@ -17,13 +17,15 @@ public interface PartitionLog extends ReadableLog {
    * index. The caller has validated them and set their offsets and leader epochs. The first starts
    * at or after the end offset, and epochs never decrease.
    */
-  default void appendBatches(ByteBuf batches) { appendBatches(batches, 0); }
+  default void appendBatches(ByteBuf batches) {
+    appendBatches(batches, 0);
+  }
 
-/**
- * Like {@link #appendBatches(ByteBuf)}, for copies that are committed up to {@code committedOffset}. It
- * may raise the high watermark that far.
- */
-void appendBatches(ByteBuf batches, long committedOffset);
+  /**
+   * Like {@link #appendBatches(ByteBuf)}, for copies that are committed up to {@code
+   * committedOffset}. It may raise the high watermark that far.
+   */
+  void appendBatches(ByteBuf batches, long committedOffset);
 
   /**
    * Removes the batches at and after {@code endOffset}, which is at least the high watermark, and

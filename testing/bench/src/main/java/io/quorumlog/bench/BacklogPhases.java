@@ -61,15 +61,16 @@ record BacklogPhases(
   }
 
   /** Stops all brokers but the rebuilt one, which must hold every partition, and reads from it. */
-static void readFromRebuiltBroker(Backlog backlog, LocalCluster cluster) throws IOException, InterruptedException {
-  List<NodeEntry> brokers = cluster.readManifest().listNodes(NodeRole.BROKER);
-  for (NodeEntry broker : brokers.subList(0, brokers.size() - 1)) {
-    cluster.getProcesses().stopNodes(List.of(broker));
+  static void readFromRebuiltBroker(Backlog backlog, LocalCluster cluster)
+      throws IOException, InterruptedException {
+    List<NodeEntry> brokers = cluster.readManifest().listNodes(NodeRole.BROKER);
+    for (NodeEntry broker : brokers.subList(0, brokers.size() - 1)) {
+      cluster.getProcesses().stopNodes(List.of(broker));
+    }
+    backlog.readRecords();
   }
-  backlog.readRecords();
-}
 
-private StepResult measureRead() throws IOException, InterruptedException {
+  private StepResult measureRead() throws IOException, InterruptedException {
     for (NodeEntry broker : cluster.readManifest().listNodes(NodeRole.BROKER)) {
       PageCache.evictFiles(cluster.getDataDirectory(broker));
     }

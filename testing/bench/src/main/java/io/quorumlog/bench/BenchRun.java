@@ -141,12 +141,19 @@ final class BenchRun {
         initialCounts = readMessageCounts();
         result = measureCluster(stockDriver, client, administrator, creationSeconds);
       }
-      if (cluster != null && backlog != null && !clusterOptions.isAttached() && result.countAllViolations() == 0 && workload.replicationFactor() == workload.brokers()) {
- LOG.info("Reading the backlog from the rebuilt broker alone");
- BacklogPhases.readFromRebuiltBroker(backlog, cluster);
- if (violations.getCount() > 0) { throw new StartupException("the rebuilt broker has not returned the backlog: " + violations.getDescriptions()); }
-}
-// The topics of a failed run stay for inspection, and scattered ones for the other shards.
+      if (cluster != null
+          && backlog != null
+          && !clusterOptions.isAttached()
+          && result.countAllViolations() == 0
+          && workload.replicationFactor() == workload.brokers()) {
+        LOG.info("Reading the backlog from the rebuilt broker alone");
+        BacklogPhases.readFromRebuiltBroker(backlog, cluster);
+        if (violations.getCount() > 0) {
+          throw new StartupException(
+              "the rebuilt broker has not returned the backlog: " + violations.getDescriptions());
+        }
+      }
+      // The topics of a failed run stay for inspection, and scattered ones for the other shards.
       if (clusterOptions.isAttached()
           && !workload.scattered()
           && result.countAllViolations() == 0) {

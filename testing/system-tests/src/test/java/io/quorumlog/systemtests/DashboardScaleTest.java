@@ -1,8 +1,8 @@
 package io.quorumlog.systemtests;
 
-import io.quorumlog.common.CatchUpProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controller.balancer.BalancerStatus;
 import io.quorumlog.controller.load.LoadSummary;
@@ -47,7 +47,7 @@ class DashboardScaleTest {
       browser.openPage(startServer(createImage()));
       browser.waitForText("groups", "Showing 200 of 24,000.");
       browser.waitForText("topics", "Showing 200 of 4,000.");
-browser.waitForText("copying", "60 min");
+      browser.waitForText("copying", "60 min");
       browser.waitForText("balancer", "0, 1, 2 and 47 more → 03.0 GB");
       assertThat(browser.countElements("#brokers .broker")).isEqualTo(BROKER_COUNT);
       assertThat(browser.countElements("#quorum .active")).isEqualTo(1);
@@ -188,7 +188,16 @@ browser.waitForText("copying", "60 min");
         new LoadSummary(
             new Rates(2e6, 4e8, 4e6, 8e8),
             List.of(),
-            createRows(BROKER_COUNT, index -> new LoadSummary.BrokerRow(index, rates, 0.3, index == 5 ? new CatchUpProgress(1_800_000_000_000L, 500_000_000) : CatchUpProgress.NONE)),
+            createRows(
+                BROKER_COUNT,
+                index ->
+                    new LoadSummary.BrokerRow(
+                        index,
+                        rates,
+                        0.3,
+                        index == 5
+                            ? new CatchUpProgress(1_800_000_000_000L, 500_000_000)
+                            : CatchUpProgress.NONE)),
             TOPIC_COUNT,
             createRows(20, index -> new LoadSummary.TopicRow(getName("topic", index), rates)),
             image.getPartitionCount(),

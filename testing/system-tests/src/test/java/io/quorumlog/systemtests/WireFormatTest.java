@@ -57,7 +57,8 @@ class WireFormatTest {
         if ((field.getRawType().isEquivalentTo(WireCodec.class)
                 || field.getRawType().isEquivalentTo(VersionedFile.class))
             && field.reflect().getGenericType() instanceof ParameterizedType codecType
-            && codecType.getActualTypeArguments()[0] instanceof Class<?> rootType) {
+            && codecType.getActualTypeArguments()[0] instanceof Class<?> rootType
+            && existsAtLevel(rootType)) {
           addLayout(rootType);
         }
       }

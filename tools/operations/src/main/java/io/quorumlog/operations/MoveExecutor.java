@@ -1,9 +1,9 @@
 package io.quorumlog.operations;
 
-import io.quorumlog.protocol.admin.BrokerStatus;
 import io.quorumlog.common.Lists;
 import io.quorumlog.launcher.RequestBatches;
 import io.quorumlog.operations.MovePlan.Move;
+import io.quorumlog.protocol.admin.BrokerStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +68,11 @@ public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress
                   Lists.abbreviateList(countsByReceiverId.keySet()));
       isComplete &= startMoves(removeNextMoves(queuedMoves, countsByReceiverId));
       progress.waitForNextPoll(
- progress.isReportDue() && !running.isEmpty() ? status + BrokerStatus.formatSlowestCatchUp(OperationsClient.readBrokers(admin, countsByReceiverId.keySet()).values()) : status);
+          progress.isReportDue() && !running.isEmpty()
+              ? status
+                  + BrokerStatus.formatSlowestCatchUp(
+                      OperationsClient.readBrokers(admin, countsByReceiverId.keySet()).values())
+              : status);
     }
   }
 

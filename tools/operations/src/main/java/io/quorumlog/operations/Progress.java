@@ -24,9 +24,11 @@ public final class Progress {
   }
 
   /** Returns whether {@link #waitForNextPoll} would print its status. */
-boolean isReportDue() { return System.nanoTime() - reportNanos > REPORT_INTERVAL.toNanos(); }
+  boolean isReportDue() {
+    return System.nanoTime() - reportNanos > REPORT_INTERVAL.toNanos();
+  }
 
-/** Pauses before the next poll. {@code status} says what is still missing. */
+  /** Pauses before the next poll. {@code status} says what is still missing. */
   public void waitForNextPoll(String status) throws InterruptedException {
     if (System.nanoTime() - deadlineNanos > 0) {
       throw new StartupException("the timeout has expired: " + status);

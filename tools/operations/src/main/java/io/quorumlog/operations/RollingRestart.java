@@ -184,7 +184,8 @@ public record RollingRestart(
             "brokers %s lag in %d partitions%s"
                 .formatted(
                     laggingIds,
-                    laggingBrokers.stream().mapToInt(BrokerStatus::laggingPartitionCount).sum(), BrokerStatus.formatSlowestCatchUp(laggingBrokers)));
+                    laggingBrokers.stream().mapToInt(BrokerStatus::laggingPartitionCount).sum(),
+                    BrokerStatus.formatSlowestCatchUp(laggingBrokers)));
       }
     }
   }

@@ -1,8 +1,8 @@
 package io.quorumlog.operations;
 
-import io.quorumlog.common.CatchUpProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.protocol.admin.BrokerStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +45,7 @@ class RestartBatchesTest {
 
   private static BrokerStatus createBroker(
       int brokerId, String rack, int cellId, List<Integer> peerIds) {
-    return new BrokerStatus(brokerId, true, rack, cellId, peerIds, 0, 0, 0, false, false, CatchUpProgress.NONE);
+    return new BrokerStatus(
+        brokerId, true, rack, cellId, peerIds, 0, 0, 0, false, false, CatchUpProgress.NONE);
   }
 }

@@ -1,8 +1,8 @@
 package io.quorumlog.broker.load;
 
-import io.quorumlog.common.CatchUpProgress;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
@@ -165,7 +165,7 @@ public final class LoadReporter {
     long usedCpuNanos = cpuNanos == 0 || startCpuNanos == 0 ? 0 : cpuNanos - startCpuNanos;
     long freeBytes = services.store().getCopyHeadroomBytes();
     CatchUpProgress catchUp = services.replicas().getCatchUpProgress();
-startNanos = nowNanos;
+    startNanos = nowNanos;
     startCpuNanos = cpuNanos;
     return () -> {
       var builder = new ReportBuilder(interval, sizes);
@@ -176,7 +176,8 @@ startNanos = nowNanos;
               usedCpuNanos,
               freeBytes,
               builder.getTopics(),
-              builder.listClients(), catchUp),
+              builder.listClients(),
+              catchUp),
           services.runtime().getFeatureLevel());
     };
   }

@@ -54,6 +54,7 @@ final class BrokerStatuses {
         missingLeadershipCount,
         unreplicatedPartitionCount,
         image.getFullBrokerIds().contains(brokerId),
-        report != null && report.refusesReplicatedBatches(), report == null ? CatchUpProgress.NONE : report.catchUp());
+        report != null && report.refusesReplicatedBatches(),
+        report == null ? CatchUpProgress.NONE : report.catchUp());
   }
 }

@@ -1,13 +1,12 @@
 package io.quorumlog.broker.operations;
 
-import io.quorumlog.replication.Replicas;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.common.ProcessDescription;
 import io.quorumlog.controllerclient.ControllerSession;
-import io.quorumlog.controllerclient.LocalReplicas;
 import io.quorumlog.controllerclient.message.HealthReport;
 import io.quorumlog.raft.Observer;
+import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Disk;
@@ -75,7 +74,9 @@ final class HealthService {
                     session.getBrokerEpoch(),
                     usableBytes < minFreeBytes,
                     StorageSettings.isDiskFull(usableBytes, minFreeBytes),
-                    observer.canVote(), process, replicas.getCatchUpProgress())),
+                    observer.canVote(),
+                    process,
+                    replicas.getCatchUpProgress())),
         _ -> connection.close());
   }
 }

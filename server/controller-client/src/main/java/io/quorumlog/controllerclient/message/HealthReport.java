@@ -1,9 +1,9 @@
 package io.quorumlog.controllerclient.message;
 
-import io.quorumlog.common.wire.Since;
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.CatchUpProgress;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.ProcessDescription;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 
 /**
@@ -20,7 +20,9 @@ public record HealthReport(
     boolean refusesProducers,
     boolean refusesReplicatedBatches,
     boolean canVote,
-    ProcessDescription process, @Since(value = FeatureLevels.CATCH_UP_FEEDBACK, ignorable = true) CatchUpProgress catchUp) { public static final WireCodec<HealthReport> CODEC = WireCodec.forType(HealthReport.class);
+    ProcessDescription process,
+    @Since(value = FeatureLevels.CATCH_UP_FEEDBACK, ignorable = true) CatchUpProgress catchUp) {
+  public static final WireCodec<HealthReport> CODEC = WireCodec.forType(HealthReport.class);
 
   public static HealthReport createForController(ProcessDescription process) {
     return new HealthReport(0, false, false, false, process, CatchUpProgress.NONE);

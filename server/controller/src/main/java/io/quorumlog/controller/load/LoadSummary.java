@@ -63,7 +63,8 @@ public record LoadSummary(
    *
    * @param loopUtilization the share of one core that its event loop uses, or 0 without traffic
    */
-  public record BrokerRow(int brokerId, Rates rates, double loopUtilization, CatchUpProgress catchUp) {}
+  public record BrokerRow(
+      int brokerId, Rates rates, double loopUtilization, CatchUpProgress catchUp) {}
 
   /** The traffic of one topic. */
   public record TopicRow(String topic, Rates rates) {}
@@ -118,7 +119,8 @@ public record LoadSummary(
           new BrokerRow(
               report.brokerId(),
               rows.stream().map(PartitionRow::rates).reduce(Rates.ZERO, Rates::add),
-              (double) report.loopCpuNanos() / report.durationNanos(), report.catchUp()));
+              (double) report.loopCpuNanos() / report.durationNanos(),
+              report.catchUp()));
     }
     Map<String, Rates> ratesByTopic = new HashMap<>();
     partitions.forEach(row -> ratesByTopic.merge(row.topic, row.rates, Rates::add));

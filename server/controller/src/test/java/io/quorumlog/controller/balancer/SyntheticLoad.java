@@ -174,7 +174,9 @@ final class SyntheticLoad {
                   TimeUnit.SECONDS.toNanos(INTERVAL_SECONDS),
                   (long) (cpuShare * INTERVAL_SECONDS * 1e9),
                   freeDiskBytes,
-                  traffic, clients, CatchUpProgress.NONE));
+                  traffic,
+                  clients,
+                  CatchUpProgress.NONE));
         });
     return reports;
   }

@@ -1,8 +1,8 @@
 package io.quorumlog.monitoring.metrics;
 
-import io.quorumlog.common.CatchUpProgress;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.quorumlog.broker.BrokerNode;
+import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.transaction.TransactionStatistics;
@@ -22,7 +22,8 @@ public final class BrokerMetrics {
       int connectionCount,
       boolean isQuorumReachable,
       boolean isDiskNearlyFull,
-      long walPosition, CatchUpProgress catchUp,
+      long walPosition,
+      CatchUpProgress catchUp,
       TransactionStatistics transactions) {}
 
   private BrokerMetrics() {}
@@ -38,7 +39,8 @@ public final class BrokerMetrics {
                     broker.getServer().getConnectionCount(),
                     broker.isQuorumReachable(),
                     broker.getLogStore().isDiskNearlyFull(),
-                    broker.getLogStore().getSyncedPosition(), broker.getReplicas().getCatchUpProgress(),
+                    broker.getLogStore().getSyncedPosition(),
+                    broker.getReplicas().getCatchUpProgress(),
                     broker.getCoordinator().collectTransactionStatistics()));
     metrics.addGauge(
         "metadata_offset", ControllerMetrics.METADATA_OFFSET_HELP, state.image().getEndOffset());
@@ -55,9 +57,16 @@ public final class BrokerMetrics {
         "broker_wal_bytes",
         "Bytes synced to the write-ahead log, as leader or follower.",
         Map.of(Labels.EMPTY, state.walPosition()));
-    metrics.addGauge("broker_catch_up_remaining_bytes", "The bytes that this broker has yet to copy for its lagging and added replicas.", state.catchUp().remainingBytes());
-metrics.addGauge("broker_catch_up_remaining_seconds", "How long that takes at the current rate.", state.catchUp().estimateRemainingSeconds());
-metrics.addGauges( "broker_replicas",
+    metrics.addGauge(
+        "broker_catch_up_remaining_bytes",
+        "The bytes that this broker has yet to copy for its lagging and added replicas.",
+        state.catchUp().remainingBytes());
+    metrics.addGauge(
+        "broker_catch_up_remaining_seconds",
+        "How long that takes at the current rate.",
+        state.catchUp().estimateRemainingSeconds());
+    metrics.addGauges(
+        "broker_replicas",
         "This broker's replicas, by their state in the metadata.",
         MetricList.labelValues("state", countReplicas(state.image(), brokerId)));
 

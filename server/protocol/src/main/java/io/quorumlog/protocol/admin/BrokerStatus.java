@@ -1,9 +1,9 @@
 package io.quorumlog.protocol.admin;
 
-import java.util.Comparator;
-import java.util.Collection;
 import io.quorumlog.common.CatchUpProgress;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,18 +31,22 @@ public record BrokerStatus(
     int missingLeadershipCount,
     int unreplicatedPartitionCount,
     boolean refusesProducers,
-    boolean refusesReplicatedBatches, CatchUpProgress catchUp) {
+    boolean refusesReplicatedBatches,
+    CatchUpProgress catchUp) {
 
   /** Describes the one of {@code brokers} that will copy its backlogs for the longest time. */
-public static String formatSlowestCatchUp(Collection<BrokerStatus> brokers) {
-  return brokers.stream()
-      .filter(broker -> broker.catchUp.estimateRemainingSeconds() > 0)
-      .max(Comparator.comparingLong(broker -> broker.catchUp.estimateRemainingSeconds()))
-      .map(broker -> "; broker %d is copying%s".formatted(broker.brokerId, broker.catchUp.formatClause()))
-      .orElse("");
-}
+  public static String formatSlowestCatchUp(Collection<BrokerStatus> brokers) {
+    return brokers.stream()
+        .filter(broker -> broker.catchUp.estimateRemainingSeconds() > 0)
+        .max(Comparator.comparingLong(broker -> broker.catchUp.estimateRemainingSeconds()))
+        .map(
+            broker ->
+                "; broker %d is copying%s"
+                    .formatted(broker.brokerId, broker.catchUp.formatClause()))
+        .orElse("");
+  }
 
-/** Returns values by names such as {@code 4.rack}. */
+  /** Returns values by names such as {@code 4.rack}. */
   public Map<String, String> formatEntries() {
     Map<String, String> entries = new TreeMap<>();
     var fields = new NodeEntries(brokerId, entries);
@@ -57,8 +61,8 @@ public static String formatSlowestCatchUp(Collection<BrokerStatus> brokers) {
     fields.putValue("refusesProducers", refusesProducers);
     fields.putValue("refusesReplicatedBatches", refusesReplicatedBatches);
     fields.putValue("catchUpRemainingBytes", catchUp.remainingBytes());
-fields.putValue("catchUpBytesPerSecond", catchUp.bytesPerSecond());
-return entries;
+    fields.putValue("catchUpBytesPerSecond", catchUp.bytesPerSecond());
+    return entries;
   }
 
   /** Reverses {@link #formatEntries} for any number of brokers. Unknown fields are ignored. */
@@ -80,6 +84,11 @@ return entries;
         fields.getInt("missingLeadershipCount"),
         fields.getInt("unreplicatedPartitionCount"),
         fields.getBoolean("refusesProducers"),
-        fields.getBoolean("refusesReplicatedBatches"), fields.hasValue("catchUpRemainingBytes") ? new CatchUpProgress(Long.parseLong(fields.getString("catchUpRemainingBytes")), Long.parseLong(fields.getString("catchUpBytesPerSecond"))) : CatchUpProgress.NONE);
+        fields.getBoolean("refusesReplicatedBatches"),
+        fields.hasValue("catchUpRemainingBytes")
+            ? new CatchUpProgress(
+                Long.parseLong(fields.getString("catchUpRemainingBytes")),
+                Long.parseLong(fields.getString("catchUpBytesPerSecond")))
+            : CatchUpProgress.NONE);
   }
 }

@@ -1,10 +1,10 @@
 package io.quorumlog.protocol.load;
 
-import io.quorumlog.common.wire.Since;
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.CatchUpProgress;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.protocol.ClientIdentity;
 import java.time.Duration;
@@ -26,7 +26,8 @@ public record LoadReport(
     long loopCpuNanos,
     long freeDiskBytes,
     List<TopicTraffic> topics,
-    List<ClientTraffic> clients, @Since(value = FeatureLevels.CATCH_UP_FEEDBACK, ignorable = true) CatchUpProgress catchUp) {
+    List<ClientTraffic> clients,
+    @Since(value = FeatureLevels.CATCH_UP_FEEDBACK, ignorable = true) CatchUpProgress catchUp) {
   public static final WireCodec<LoadReport> CODEC = WireCodec.forType(LoadReport.class);
 
   public static final Setting<Duration> INTERVAL =

@@ -1,18 +1,17 @@
 package io.quorumlog.replication.catchup;
 
-import io.quorumlog.runtime.PauseAwareClock;
-import io.quorumlog.replication.ReplicationEnvironment;
-import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.Varints;
+import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.AckQueue;
 import io.quorumlog.replication.link.Hello;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.tick.FlushScheduler;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
-import io.quorumlog.storage.LogStore;
+import io.quorumlog.runtime.PauseAwareClock;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the entries of a catch-up connection to the sessions of the sender's live link. */
@@ -23,33 +22,46 @@ final class CatchUpReceiver implements ConnectionHandler {
   }
 
   private final ReplicationEnvironment environment;
-private final LiveLatency liveLatency;
-private final ReceiveRate rate;
+  private final LiveLatency liveLatency;
+  private final ReceiveRate rate;
   private final Acceptor acceptor;
   private final Connection connection;
   private final AckQueue acks;
   private @Nullable PeerLink link;
-private long remainingBytes;
-private long lastFrameNanos = PauseAwareClock.NEVER;
+  private long remainingBytes;
+  private long lastFrameNanos = PauseAwareClock.NEVER;
 
   CatchUpReceiver(
-      ReplicationEnvironment environment, FlushScheduler scheduler, LiveLatency liveLatency, ReceiveRate rate, Connection connection, Acceptor acceptor) { this.environment = environment; this.liveLatency = liveLatency; this.rate = rate;
+      ReplicationEnvironment environment,
+      FlushScheduler scheduler,
+      LiveLatency liveLatency,
+      ReceiveRate rate,
+      Connection connection,
+      Acceptor acceptor) {
+    this.environment = environment;
+    this.liveLatency = liveLatency;
+    this.rate = rate;
     this.acceptor = acceptor;
     this.connection = connection;
-    this.acks = new AckQueue(environment.store(), scheduler); }
+    this.acks = new AckQueue(environment.store(), scheduler);
+  }
 
-/** Returns the sender's last estimate, or 0 if it has since stopped sending. */
-long getRemainingBytes() {
-  return environment.clock().hasElapsed(lastFrameNanos, environment.config().maxLagNanos()) ? 0 : remainingBytes;
-}
+  /** Returns the sender's last estimate, or 0 if it has since stopped sending. */
+  long getRemainingBytes() {
+    return environment.clock().hasElapsed(lastFrameNanos, environment.config().maxLagNanos())
+        ? 0
+        : remainingBytes;
+  }
 
   @Override
   public void handleFrame(ByteBuf frame) {
     if (link != null) {
-      if (MessageLevels.readLevel(frame) >= FeatureLevels.CATCH_UP_FEEDBACK) { remainingBytes = Math.max(0, Varints.readLong(frame)); }
-lastFrameNanos = environment.clock().getNanos();
-rate.addBytes(frame.readableBytes());
-link.getReceiveStream().handleEntry(frame);
+      if (MessageLevels.readLevel(frame) >= FeatureLevels.CATCH_UP_FEEDBACK) {
+        remainingBytes = Math.max(0, Varints.readLong(frame));
+      }
+      lastFrameNanos = environment.clock().getNanos();
+      rate.addBytes(frame.readableBytes());
+      link.getReceiveStream().handleEntry(frame);
       acks.addFrame(true);
       sendAckIfSynced();
       return;
@@ -63,15 +75,19 @@ link.getReceiveStream().handleEntry(frame);
   @Override
   public void handleClose(CloseReason reason) {
     // The sender reconciles the affected sessions again.
-remainingBytes = 0;
+    remainingBytes = 0;
   }
 
   void sendAckIfSynced() {
     if (environment.store().isAcceptingCatchUp() && acks.advanceSyncedSequence()) {
       connection.sendFrame(
           output -> {
-            int level = connection.getFeatureLevel(); MessageLevels.writeLevel(output, level); Varints.writeLong(output, acks.getSyncedSequence());
-if (level >= FeatureLevels.CATCH_UP_FEEDBACK) { Varints.writeLong(output, liveLatency.isDelayed() ? 1 : 0); }
+            int level = connection.getFeatureLevel();
+            MessageLevels.writeLevel(output, level);
+            Varints.writeLong(output, acks.getSyncedSequence());
+            if (level >= FeatureLevels.CATCH_UP_FEEDBACK) {
+              Varints.writeLong(output, liveLatency.isDelayed() ? 1 : 0);
+            }
           });
     }
   }

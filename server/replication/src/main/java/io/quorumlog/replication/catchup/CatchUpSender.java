@@ -1,12 +1,7 @@
 package io.quorumlog.replication.catchup;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.ArrayList;
-import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.Varints;
@@ -21,15 +16,22 @@ import io.quorumlog.runtime.Service;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the backlogs of one peer's sessions over a connection of their own, in rotation and without
- * waiting for each chunk's acknowledgement. Sessions that block writes go first, and then those with the fewest copies.
+ * waiting for each chunk's acknowledgement. Sessions that block writes go first, and then those
+ * with the fewest copies.
  *
- * <p>Each frame after the {@link Hello} is one {@link AppendEntry}. From {@link FeatureLevels#CATCH_UP_FEEDBACK} on,
- * the bytes that remain for the peer precede it as a varint, and an acknowledgement ends with whether the peer's live writes are delayed.
+ * <p>Each frame after the {@link Hello} is one {@link AppendEntry}. From {@link
+ * FeatureLevels#CATCH_UP_FEEDBACK} on, the bytes that remain for the peer precede it as a varint,
+ * and an acknowledgement ends with whether the peer's live writes are delayed.
  */
 final class CatchUpSender implements ConnectionHandler {
   /** The running disk reads together have the size limit of this many full chunks. */
@@ -39,19 +41,19 @@ final class CatchUpSender implements ConnectionHandler {
 
   private static final long ESTIMATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-private record SentChunk(CatchUpSession session, int sizeBytes, boolean reachedEnd) {}
+  private record SentChunk(CatchUpSession session, int sizeBytes, boolean reachedEnd) {}
 
   private final ReplicationEnvironment environment;
   private final Peer peer;
   private final CatchUpThrottle throttle;
   private final CatchUpWindow window;
-  
-/** The index is the number of nodes in the ISR, or 0 for the sessions that block writes. */
-private final List<ArrayDeque<CatchUpSession>> readyQueues = new ArrayList<>(List.of(new ArrayDeque<>()));
 
-/** All sessions with a backlog, and those that have ended since the last estimate. */
-private final Set<CatchUpSession> sessions = new LinkedHashSet<>();
+  /** The index is the number of nodes in the ISR, or 0 for the sessions that block writes. */
+  private final List<ArrayDeque<CatchUpSession>> readyQueues =
+      new ArrayList<>(List.of(new ArrayDeque<>()));
 
+  /** All sessions with a backlog, and those that have ended since the last estimate. */
+  private final Set<CatchUpSession> sessions = new LinkedHashSet<>();
 
   private final ArrayDeque<CatchUpSession> throttledSessions = new ArrayDeque<>();
   private final ArrayDeque<SentChunk> unackedChunks = new ArrayDeque<>();
@@ -65,9 +67,9 @@ private final Set<CatchUpSession> sessions = new LinkedHashSet<>();
 
   private long maxReadingBytes = 1;
   private long lastProgressNanos;
-private long remainingBytes;
-private long estimateNanos;
-private boolean isPeerDelayed;
+  private long remainingBytes;
+  private long estimateNanos;
+  private boolean isPeerDelayed;
 
   CatchUpSender(ReplicationEnvironment environment, Peer peer, CatchUpThrottle throttle) {
     this.environment = environment;
@@ -90,20 +92,22 @@ private boolean isPeerDelayed;
   void enqueueSession(CatchUpSession session) {
     if (!hasBacklog()) {
       window.handleCatchUpStart();
-isPeerDelayed = false;
-sessions.clear();
-remainingBytes = 0;
-estimateNanos = environment.clock().getNanos(); }
-sessions.add(session);
-remainingBytes += estimateBacklogBytes(session);
+      isPeerDelayed = false;
+      sessions.clear();
+      remainingBytes = 0;
+      estimateNanos = environment.clock().getNanos();
+    }
+    sessions.add(session);
+    remainingBytes += estimateBacklogBytes(session);
     selectQueue(session).add(session);
     sendChunks();
   }
 
   @Override
   public void handleFrame(ByteBuf frame) {
-    int level = MessageLevels.readLevel(frame); long sequence = Varints.readLong(frame);
-isPeerDelayed = level >= FeatureLevels.CATCH_UP_FEEDBACK && Varints.readLong(frame) != 0;
+    int level = MessageLevels.readLevel(frame);
+    long sequence = Varints.readLong(frame);
+    isPeerDelayed = level >= FeatureLevels.CATCH_UP_FEEDBACK && Varints.readLong(frame) != 0;
     if (sequence <= ackedSequence || sequence > ackedSequence + unackedChunks.size()) {
       throw new MalformedMessageException(
           "catch-up sequence=%d does not follow %d with %d chunks in flight"
@@ -127,24 +131,25 @@ isPeerDelayed = level >= FeatureLevels.CATCH_UP_FEEDBACK && Varints.readLong(fra
   }
 
   /** Called once per monitor interval. */
-void adaptPace(boolean areLocalWritesDelayed) {
-  if (!hasBacklog()) {
-    sessions.clear();
-    return;
+  void adaptPace(boolean areLocalWritesDelayed) {
+    if (!hasBacklog()) {
+      sessions.clear();
+      return;
+    }
+    boolean isDelayed =
+        (areLocalWritesDelayed || isPeerDelayed) && readyQueues.getFirst().isEmpty();
+    if (isDelayed) {
+      environment.runtime().countEvent("replication.catch_up_slowed");
+    }
+    window.adaptSize(isDelayed);
+    if (environment.clock().hasElapsed(estimateNanos, ESTIMATE_INTERVAL_NANOS)) {
+      estimateNanos = environment.clock().getNanos();
+      sessions.removeIf(session -> !session.isCatchingUp());
+      remainingBytes = sessions.stream().mapToLong(CatchUpSender::estimateBacklogBytes).sum();
+    }
   }
-  boolean isDelayed = (areLocalWritesDelayed || isPeerDelayed) && readyQueues.getFirst().isEmpty();
-  if (isDelayed) {
-    environment.runtime().countEvent("replication.catch_up_slowed");
-  }
-  window.adaptSize(isDelayed);
-  if (environment.clock().hasElapsed(estimateNanos, ESTIMATE_INTERVAL_NANOS)) {
-    estimateNanos = environment.clock().getNanos();
-    sessions.removeIf(session -> !session.isCatchingUp());
-    remainingBytes = sessions.stream().mapToLong(CatchUpSender::estimateBacklogBytes).sum();
-  }
-}
 
-void checkTimeout() {
+  void checkTimeout() {
     if (!unackedChunks.isEmpty()
         && environment.clock().hasElapsed(lastProgressNanos, environment.config().maxLagNanos())) {
       abortUnackedChunks();
@@ -168,20 +173,25 @@ void checkTimeout() {
 
   private ArrayDeque<CatchUpSession> selectQueue(CatchUpSession session) {
     var state = session.getPartitionState();
-int index = session.isBlockingWrites() ? 0 : state.countNodes(state.isrMask());
-while (readyQueues.size() <= index) { readyQueues.add(new ArrayDeque<>()); }
-return readyQueues.get(index); }
-
-private @Nullable ArrayDeque<CatchUpSession> findReadyQueue() {
-  for (ArrayDeque<CatchUpSession> queue : readyQueues) {
-    if (!queue.isEmpty()) { return queue; }
+    int index = session.isBlockingWrites() ? 0 : state.countNodes(state.isrMask());
+    while (readyQueues.size() <= index) {
+      readyQueues.add(new ArrayDeque<>());
+    }
+    return readyQueues.get(index);
   }
-  return null;
-}
 
-private static long estimateBacklogBytes(CatchUpSession session) {
-  return session.getLog().estimateBytesFrom(session.getSentOffset());
-}
+  private @Nullable ArrayDeque<CatchUpSession> findReadyQueue() {
+    for (ArrayDeque<CatchUpSession> queue : readyQueues) {
+      if (!queue.isEmpty()) {
+        return queue;
+      }
+    }
+    return null;
+  }
+
+  private static long estimateBacklogBytes(CatchUpSession session) {
+    return session.getLog().estimateBytesFrom(session.getSentOffset());
+  }
 
   private boolean hasReadySessions() {
     return findReadyQueue() != null;
@@ -202,8 +212,7 @@ private static long estimateBacklogBytes(CatchUpSession session) {
         && readingBytes < maxReadingBytes
         && readCount + unackedChunks.size() < MAX_UNACKED_CHUNK_COUNT
         && unackedBytes + readingBytes < window.getSizeBytes()) {
-      CatchUpSession session =
-          Objects.requireNonNull(findReadyQueue()).remove();
+      CatchUpSession session = Objects.requireNonNull(findReadyQueue()).remove();
       if (session.isCatchingUp() && !restartIfOvertaken(session)) {
         readChunk(session);
       }
@@ -304,11 +313,16 @@ private static long estimateBacklogBytes(CatchUpSession session) {
     }
     unackedChunks.add(new SentChunk(session, sizeBytes, reachedEnd));
     unackedBytes += sizeBytes;
-boolean isLastChunk = !hasReadySessions() && throttledSessions.isEmpty() && readCount == 0;
-remainingBytes = isLastChunk ? 0 : Math.max(1, remainingBytes - sizeBytes);
-connection.sendFrame( output -> { int level = environment.runtime().getFeatureLevel(); MessageLevels.writeLevel(output, level);
-if (level >= FeatureLevels.CATCH_UP_FEEDBACK) { Varints.writeLong(output, remainingBytes); }
-session.writeCatchUpEntry(output, slice);
+    boolean isLastChunk = !hasReadySessions() && throttledSessions.isEmpty() && readCount == 0;
+    remainingBytes = isLastChunk ? 0 : Math.max(1, remainingBytes - sizeBytes);
+    connection.sendFrame(
+        output -> {
+          int level = environment.runtime().getFeatureLevel();
+          MessageLevels.writeLevel(output, level);
+          if (level >= FeatureLevels.CATCH_UP_FEEDBACK) {
+            Varints.writeLong(output, remainingBytes);
+          }
+          session.writeCatchUpEntry(output, slice);
         });
   }
 }

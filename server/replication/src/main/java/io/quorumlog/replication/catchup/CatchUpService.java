@@ -19,8 +19,8 @@ public final class CatchUpService {
   private final ReplicationEnvironment environment;
   private final FlushScheduler scheduler;
   private final Peers peers;
-private final LiveLatency liveLatency = new LiveLatency();
-private final ReceiveRate receiveRate = new ReceiveRate();
+  private final LiveLatency liveLatency = new LiveLatency();
+  private final ReceiveRate receiveRate = new ReceiveRate();
   private final Map<PeerLink, Channel> channelsByLink = new LinkedHashMap<>();
 
   public CatchUpService(ReplicationEnvironment environment, FlushScheduler scheduler, Peers peers) {
@@ -39,7 +39,9 @@ private final ReceiveRate receiveRate = new ReceiveRate();
     for (Channel channel : channelsByLink.values()) {
       remainingBytes += channel.receiver == null ? 0 : channel.receiver.getRemainingBytes();
     }
-    return remainingBytes == 0 ? CatchUpProgress.NONE : new CatchUpProgress(remainingBytes, receiveRate.getBytesPerSecond());
+    return remainingBytes == 0
+        ? CatchUpProgress.NONE
+        : new CatchUpProgress(remainingBytes, receiveRate.getBytesPerSecond());
   }
 
   /** Adapts the pace of each sender to the live writes of the last monitor interval. */
@@ -48,13 +50,15 @@ private final ReceiveRate receiveRate = new ReceiveRate();
     receiveRate.finishInterval(environment.config().getMonitorIntervalNanos(), isReceiving);
     liveLatency.addSample(
         peers.drainPeakAckLatencyNanos(),
-        isReceiving || channelsByLink.values().stream().anyMatch(channel -> channel.sender.hasBacklog()));
+        isReceiving
+            || channelsByLink.values().stream().anyMatch(channel -> channel.sender.hasBacklog()));
     channelsByLink.values().forEach(channel -> channel.sender.adaptPace(liveLatency.isDelayed()));
   }
 
   /** Returns the handler of a catch-up connection that a peer has opened. */
   public ConnectionHandler acceptConnection(Connection connection) {
-    return new CatchUpReceiver(environment, scheduler, liveLatency, receiveRate, connection, this::attachReceiver);
+    return new CatchUpReceiver(
+        environment, scheduler, liveLatency, receiveRate, connection, this::attachReceiver);
   }
 
   /** Returns the live link of the sender of {@code hello}, or null to refuse the connection. */

@@ -73,7 +73,8 @@ final class CatchUpThrottle {
   /**
    * Returns the most bytes that the next chunk of {@code session} may have, or 0 if it must wait.
    */
-  int computeChunkBytes(CatchUpSession session, int maxBytes) { int chunkBytes = maxBytes;
+  int computeChunkBytes(CatchUpSession session, int maxBytes) {
+    int chunkBytes = maxBytes;
     for (Budget budget : listBudgets(session)) {
       chunkBytes = Math.min(chunkBytes, budget.computeChunkBytes());
     }

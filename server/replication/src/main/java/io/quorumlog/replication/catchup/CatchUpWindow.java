@@ -4,8 +4,8 @@ import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.runtime.PauseAwareClock;
 
 /**
- * The limit on the catch-up bytes that are being read for one peer, or await its acknowledgement. It
- * grows until live writes are delayed, and shrinks while they are (journal/rebuild.md).
+ * The limit on the catch-up bytes that are being read for one peer, or await its acknowledgement.
+ * It grows until live writes are delayed, and shrinks while they are (journal/rebuild.md).
  *
  * <p>Its minimum doubles while the backlogs together are sent at less than twice the rate at which
  * they grow, so a catch-up always ends. One partition's rate is not used, because it shares the
@@ -13,17 +13,17 @@ import io.quorumlog.runtime.PauseAwareClock;
  */
 final class CatchUpWindow {
   private static final double GROWTH_PER_INTERVAL = 1.15;
-private static final double DECAY_PER_INTERVAL = 0.7;
+  private static final double DECAY_PER_INTERVAL = 0.7;
 
-// These divide replica.window.bytes.
-private static final int MIN_SIZE_DIVISOR = 32;
-private static final int INITIAL_SIZE_DIVISOR = 8;
-private static final int MAX_PACED_SIZE_DIVISOR = 2;
+  // These divide replica.window.bytes.
+  private static final int MIN_SIZE_DIVISOR = 32;
+  private static final int INITIAL_SIZE_DIVISOR = 8;
+  private static final int MAX_PACED_SIZE_DIVISOR = 2;
 
-private final ReplicationEnvironment environment;
+  private final ReplicationEnvironment environment;
   private final Runnable onSampleStart;
   private double pacedBytes;
-private long minBytes;
+  private long minBytes;
   private long overtakenNanos = PauseAwareClock.NEVER;
   private long sampleStartNanos;
   private long sampledSentBytes;
@@ -36,9 +36,12 @@ private long minBytes;
   }
 
   long getSizeBytes() {
-    return Math.max(minBytes, (long) pacedBytes); }
+    return Math.max(minBytes, (long) pacedBytes);
+  }
 
-  /** Live batches wait behind each chunk on both event loops, so chunks grow only with the window. */
+  /**
+   * Live batches wait behind each chunk on both event loops, so chunks grow only with the window.
+   */
   int getChunkBytes() {
     int maxBytes = environment.config().chunkBytes();
     return Math.clamp(getSizeBytes() / 8, Math.max(1, maxBytes / 4), maxBytes);
@@ -58,8 +61,9 @@ private long minBytes;
   void handleCatchUpStart() {
     if (overtakenNanos == PauseAwareClock.NEVER
         || environment.clock().hasElapsed(overtakenNanos, environment.config().maxLagNanos())) {
-      minBytes = Math.max(1, environment.config().windowBytes() / MIN_SIZE_DIVISOR); }
-pacedBytes = (double) environment.config().windowBytes() / INITIAL_SIZE_DIVISOR;
+      minBytes = Math.max(1, environment.config().windowBytes() / MIN_SIZE_DIVISOR);
+    }
+    pacedBytes = (double) environment.config().windowBytes() / INITIAL_SIZE_DIVISOR;
     startSample();
   }
 

@@ -40,7 +40,8 @@ final class LiveLatency {
     delayedSampleCount = peakNanos > limitNanos ? delayedSampleCount + 1 : 0;
     if (peakNanos > 0 && (!isCopying || delayedSampleCount > MAX_DELAYED_SAMPLE_COUNT)) {
       // One pause must not raise the limit for seconds.
-      baselineNanos += (Math.min((double) peakNanos, 2 * limitNanos) - baselineNanos) / BASELINE_SAMPLE_COUNT;
+      baselineNanos +=
+          (Math.min((double) peakNanos, 2 * limitNanos) - baselineNanos) / BASELINE_SAMPLE_COUNT;
     }
   }
 }

@@ -121,9 +121,11 @@ public final class Peer {
   }
 
   /** Records the delay of an acknowledgement for which writes may have waited. */
-void recordLiveLatency(long latencyNanos) { peers.recordLiveLatency(latencyNanos); }
+  void recordLiveLatency(long latencyNanos) {
+    peers.recordLiveLatency(latencyNanos);
+  }
 
-/** Returns 0 unless the peer is alive and has warmed up. */
+  /** Returns 0 unless the peer is alive and has warmed up. */
   long getMeanAckLatencyNanos() {
     return warmup == null && health.isReachable() ? meanAckLatencyNanos : 0;
   }

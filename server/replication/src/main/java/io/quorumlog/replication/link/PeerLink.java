@@ -136,7 +136,7 @@ public final class PeerLink {
     peer.recordAckLatency(latencyNanos);
     if (mayLengthenTick()) {
       scheduler.recordAckLatency(latencyNanos);
-peer.recordLiveLatency(latencyNanos);
+      peer.recordLiveLatency(latencyNanos);
     }
   }
 

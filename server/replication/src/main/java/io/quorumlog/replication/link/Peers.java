@@ -32,7 +32,7 @@ public final class Peers {
   private int[] removablePeerIds = {};
   private long medianDelayNanos;
   private long peakAckLatencyNanos;
-private long lastSessionId;
+  private long lastSessionId;
   private boolean stopping;
 
   public Peers(
@@ -149,12 +149,18 @@ private long lastSessionId;
     return maxGrade;
   }
 
-  void recordLiveLatency(long latencyNanos) { peakAckLatencyNanos = Math.max(peakAckLatencyNanos, latencyNanos); }
+  void recordLiveLatency(long latencyNanos) {
+    peakAckLatencyNanos = Math.max(peakAckLatencyNanos, latencyNanos);
+  }
 
-/** Returns the slowest live acknowledgement since the previous call, or 0. */
-public long drainPeakAckLatencyNanos() { long latencyNanos = peakAckLatencyNanos; peakAckLatencyNanos = 0; return latencyNanos; }
+  /** Returns the slowest live acknowledgement since the previous call, or 0. */
+  public long drainPeakAckLatencyNanos() {
+    long latencyNanos = peakAckLatencyNanos;
+    peakAckLatencyNanos = 0;
+    return latencyNanos;
+  }
 
-public void checkPeers() {
+  public void checkPeers() {
     peersById.values().removeIf(Peer::closeIfUnused);
     updateMedianDelay();
     for (Peer peer : List.copyOf(peersById.values())) {

@@ -153,9 +153,13 @@ public final class ReplicaManager implements Replicas {
     return replicas.get(partitionId);
   }
 
-  @Override public CatchUpProgress getCatchUpProgress() { return services.catchUp().getProgress(); }
+  @Override
+  public CatchUpProgress getCatchUpProgress() {
+    return services.catchUp().getProgress();
+  }
 
-@Override public boolean isIsolated() {
+  @Override
+  public boolean isIsolated() {
     return isolation.isIsolated();
   }
 
@@ -310,7 +314,7 @@ public final class ReplicaManager implements Replicas {
         .adaptToLoad(
             environment.loop().getNanos(), peers.getPeerCount(), peers.getMaxPressureGrade());
     services.catchUp().handleMonitorRun();
-peers.checkPeers();
+    peers.checkPeers();
     fencingDialer.handleMonitorRun();
 
     services.proposer().reviewLeaders();

@@ -1,8 +1,8 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.replication.ReplicationConfig;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState.CommitBound;
+import io.quorumlog.replication.ReplicationConfig;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.isr.Follower;
 import io.quorumlog.replication.link.ControlMessage;
@@ -90,9 +90,11 @@ final class FollowerProgress implements Follower, PeerReplica {
     return minPartitionEpoch;
   }
 
-  ReplicationConfig getConfig() { return environment.config(); }
+  ReplicationConfig getConfig() {
+    return environment.config();
+  }
 
-LeaderState getLeader() {
+  LeaderState getLeader() {
     return leader;
   }
 

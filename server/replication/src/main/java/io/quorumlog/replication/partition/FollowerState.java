@@ -251,11 +251,13 @@ final class FollowerState implements ReceiveSession {
       return;
     }
     long previousHighWatermark = log.getHighWatermark();
-if (entry.batches.isReadable()) { services
+    if (entry.batches.isReadable()) {
+      services
           .scheduler()
           .recordAppend(BatchHeader.getBatchSizeBytes(entry.batches, entry.batches.readerIndex()));
-      log.appendBatches(entry.batches, entry.highWatermark); }
-boolean hasCommittedBlocks = log.getHighWatermark() > previousHighWatermark;
+      log.appendBatches(entry.batches, entry.highWatermark);
+    }
+    boolean hasCommittedBlocks = log.getHighWatermark() > previousHighWatermark;
     if (log.getEndOffset() >= caughtUpOffset) {
       caughtUpOffset = Long.MAX_VALUE;
       log.setCaughtUpEpoch(leaderEpoch);
@@ -266,10 +268,14 @@ boolean hasCommittedBlocks = log.getHighWatermark() > previousHighWatermark;
             .waitForSync(() -> divergedRecords.deleteBackup(replica.getPartitionId()));
       }
     }
-    applyOffsets(entry); if (hasCommittedBlocks) { replica.publishHighWatermark(); } }
+    applyOffsets(entry);
+    if (hasCommittedBlocks) {
+      replica.publishHighWatermark();
+    }
+  }
 
-/**
- * Returns false if this log may hold a record whose tombstone the leader has removed. Copying on
+  /**
+   * Returns false if this log may hold a record whose tombstone the leader has removed. Copying on
    * would resurrect that key.
    */
   private boolean adoptTombstoneHorizon(long leaderHorizon) {

@@ -334,9 +334,15 @@ public final class PartitionReplica implements Replica {
     if (highWatermark <= log.getHighWatermark()) {
       return false;
     }
-    log.advanceHighWatermark(highWatermark); publishHighWatermark(); return true; }
+    log.advanceHighWatermark(highWatermark);
+    publishHighWatermark();
+    return true;
+  }
 
-void publishHighWatermark() { listeners.notifyListeners(Listener::handleHighWatermarkAdvance, this); publishRole(); }
+  void publishHighWatermark() {
+    listeners.notifyListeners(Listener::handleHighWatermarkAdvance, this);
+    publishRole();
+  }
 
   void truncateLog(long endOffset) {
     stopRepair();

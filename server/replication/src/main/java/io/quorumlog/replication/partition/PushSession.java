@@ -1,11 +1,11 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.replication.ReplicationConfig;
-import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.replication.ReplicationConfig;
 import io.quorumlog.replication.catchup.CatchUpRate;
 import io.quorumlog.replication.catchup.CatchUpService;
 import io.quorumlog.replication.catchup.CatchUpSession;
@@ -427,7 +427,8 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
   private void startSending(ControlMessage.Start start, boolean isSnapshotRequested) {
     if (isSnapshotRequested
         || (start.offset() > 0 && start.prefix() != ControlMessage.Prefix.MATCHING)
-        || start.offset() < leader.getLog().getCompactedOffset() || isLongCopy(start.offset())) {
+        || start.offset() < leader.getLog().getCompactedOffset()
+        || isLongCopy(start.offset())) {
       state = State.SENDING_SNAPSHOT;
       snapshotStart = start;
       wasLeaderDamaged = leader.isDamaged();
@@ -446,10 +447,14 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     ReplicationConfig config = follower.getConfig();
     return leader.getStoredFeatureLevel() >= FeatureLevels.BLOCK_ENTRIES
         && !follower.isElectable()
-        && log.estimateBytesFrom(fromOffset) >= (fromOffset <= log.getStartOffset() ? config.chunkBytes() : 8L * config.windowBytes());
+        && log.estimateBytesFrom(fromOffset)
+            >= (fromOffset <= log.getStartOffset()
+                ? config.chunkBytes()
+                : 8L * config.windowBytes());
   }
 
-  @Override public @Nullable StateSnapshot openSnapshot() {
+  @Override
+  public @Nullable StateSnapshot openSnapshot() {
     return leader.isReplicating()
         ? leader.getLog().openSnapshot(Objects.requireNonNull(snapshotStart).offset())
         : null;

@@ -22,6 +22,7 @@ import io.quorumlog.storage.wal.WalCursor;
 import io.quorumlog.storage.wal.WalFrame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -40,6 +41,8 @@ import org.slf4j.LoggerFactory;
  * @param segments sorted by class and checkpoint range
  * @param tailFrames the copies of the batches that were uncommitted, sorted by position
  * @param logs sorted by partition
+ * @param manifestFile if not null, it holds {@code segments} and the extents of {@code logs}, which
+ *     are empty in the checkpoint file
  */
 record Checkpoint(
     int number,
@@ -50,7 +53,8 @@ record Checkpoint(
     List<Segment> segments,
     SpilledProducers spilledProducers,
     List<WalFrame> tailFrames,
-    List<LogState.Stored> logs) {
+    List<LogState.Stored> logs,
+    @Since(FeatureLevels.MANIFEST_FILES) @Nullable ManifestFile manifestFile) {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoint.class);
 
   /**
@@ -74,20 +78,57 @@ record Checkpoint(
         List.of(),
         SpilledProducers.NONE,
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   Checkpoint withoutLogs() {
+    return withContents(segments, List.of());
+  }
+
+  /**
+   * Replaces the segments and extents. The logs of the result are a view, which copies each as it
+   * is read.
+   */
+  private Checkpoint withManifest(Manifest manifest) {
+    return withContents(
+        List.copyOf(manifest.segments()),
+        new AbstractList<>() {
+          @Override
+          public LogState.Stored get(int index) {
+            LogState.Stored log = logs.get(index);
+            return log.withExtents(List.copyOf(manifest.getExtents(log.partitionId())));
+          }
+
+          @Override
+          public int size() {
+            return logs.size();
+          }
+        });
+  }
+
+  /** Returns the complete form of a checkpoint that was read from its file. */
+  private Checkpoint loadManifest(Disk disk, Consumer<String> onDamage) throws IOException {
+    if (manifestFile == null) {
+      return this;
+    }
+    Checkpoint view = withManifest(manifestFile.readManifest(disk, onDamage));
+    // The event loop and the worker then share each list of extents.
+    return withContents(view.segments, List.copyOf(view.logs));
+  }
+
+  private Checkpoint withContents(List<Segment> newSegments, List<LogState.Stored> newLogs) {
     return new Checkpoint(
         number,
         featureLevel,
         runningMillis,
         walStart,
         hasUnacknowledgedLoss,
-        segments,
+        newSegments,
         spilledProducers,
         tailFrames,
-        List.of());
+        newLogs,
+        manifestFile);
   }
 
   /** Returns the newest readable copy, or null, after rewriting a copy that is older or damaged. */
@@ -100,6 +141,9 @@ record Checkpoint(
     Checkpoint newest = copies.getFirst();
     if (copies.size() < FILE_NAMES.size() || copies.getLast().number < newest.number) {
       newest.writeCopies(disk);
+    }
+    if (newest.manifestFile != null) {
+      newest.manifestFile.repairCopies(disk);
     }
     return newest;
   }
@@ -123,7 +167,7 @@ record Checkpoint(
       try {
         Checkpoint copy = getFile(name).read(disk);
         if (copy != null) {
-          copies.add(copy);
+          copies.add(copy.loadManifest(disk, onDamage));
         }
       } catch (MalformedMessageException e) {
         onDamage.accept(String.valueOf(e.getMessage()));
@@ -154,7 +198,11 @@ record Checkpoint(
     // With many partitions it has tens of megabytes, and growing it in the heap starts collections.
     ByteBuf contents = Unpooled.directBuffer();
     try {
-      getFile(FILE_NAMES.getFirst()).encodeContents(this, featureLevel, contents);
+      getFile(FILE_NAMES.getFirst())
+          .encodeContents(
+              manifestFile == null ? this : withManifest(Manifest.createEmpty()),
+              featureLevel,
+              contents);
       for (String name : FILE_NAMES) {
         getFile(name).writeTemporaryFile(disk, contents);
       }
@@ -197,10 +245,13 @@ record Checkpoint(
     return state;
   }
 
-  /** Returns the segment, producer and tail files that this checkpoint refers to. */
+  /** Returns the segment, producer, manifest and tail files that this checkpoint refers to. */
   Set<String> listDataFileNames() {
     Set<String> names = new HashSet<>(ProducerFileSet.listFileNames(spilledProducers.files()));
     segments.forEach(segment -> names.add(segment.getFileName()));
+    if (manifestFile != null) {
+      names.addAll(manifestFile.listNames());
+    }
     if (!tailFrames.isEmpty()) {
       names.add(FileNames.getFrameFileName(-number));
     }

@@ -118,6 +118,7 @@ final class CheckpointWriter {
   private final long spillThresholdBytes;
   private final long minFreeBytes;
   private final int maxFileNumber;
+  private final ManifestWriter manifestWriter;
   private WalBuffer.@Nullable Snapshot walCache;
   private SegmentSet segmentSet;
   private ProducerFileSet producerFiles;
@@ -157,6 +158,7 @@ final class CheckpointWriter {
     this.state = state;
     state.extentBudget = ExtentBudget.divideAmong(state.logs.values());
     this.maxFileNumber = maxFileNumber;
+    this.manifestWriter = new ManifestWriter(disk, settings.get(StorageSettings.CHECKPOINT_BYTES));
     this.segmentSet = new SegmentSet(previous.segments(), getLastReservedNumber());
   }
 
@@ -229,6 +231,7 @@ final class CheckpointWriter {
       throw failure;
     }
     state.logs.clear();
+    manifestWriter.abandonFile();
     List<String> names = new ArrayList<>(Checkpoint.listTemporaryNames());
     segmentSet.getSegments().forEach(segment -> names.add(segment.getFileName()));
     names.addAll(segmentSet.drainRemovedFileNames());
@@ -239,6 +242,7 @@ final class CheckpointWriter {
       names.add(FileNames.getSegmentFileName(-number));
       names.add(FileNames.getFrameFileName(-number));
       names.add(FileNames.getSkippedDataFileName(number));
+      names.addAll(FileNames.listManifestNames(number));
     }
     names.removeAll(previous.listDataFileNames());
     // The WAL still refers to them.
@@ -362,6 +366,10 @@ final class CheckpointWriter {
                     log.hasLostProducers() ? log.lostSpillNumber : 0,
                     partitionsWithExpiry.contains(partitionId))));
     segmentSet.removeUncoveredSegments(state.logs.values());
+    List<Segment> segments = List.copyOf(segmentSet.getSegments());
+    ManifestFile manifestFile =
+        manifestWriter.writeManifest(
+            Manifest.captureState(segments, logs), number, state.featureLevel);
     Checkpoint checkpoint =
         new Checkpoint(
             number,
@@ -369,11 +377,13 @@ final class CheckpointWriter {
             nowMillis,
             walStart,
             state.hasUnacknowledgedLoss,
-            List.copyOf(segmentSet.getSegments()),
+            segments,
             producerFiles.toStored(),
             tailFrames,
-            viewStoredLogs(logs));
-    int checkpointFileBytes = checkpoint.writeTemporaryCopies(disk);
+            viewStoredLogs(logs),
+            manifestFile);
+    int checkpointFileBytes =
+        checkpoint.writeTemporaryCopies(disk) + manifestWriter.getLastEditBytes();
     isCommitting = true;
     Checkpoint.commitTemporaryCopies(disk);
     isCommitting = false;
@@ -387,7 +397,7 @@ final class CheckpointWriter {
             new CheckpointCost(storedBytes, writtenBytes, nowMillis - previous.runningMillis()),
             logResults,
             cutoffMillis,
-            drainObsoleteFileNames(copiedSegmentNames),
+            drainObsoleteFileNames(copiedSegmentNames, manifestFile),
             IntStream.range(previous.walStart().generation(), walStart.generation())
                 .boxed()
                 .toList(),
@@ -431,10 +441,16 @@ final class CheckpointWriter {
     }
   }
 
-  private List<String> drainObsoleteFileNames(Set<String> copiedSegmentNames) {
+  private List<String> drainObsoleteFileNames(
+      Set<String> copiedSegmentNames, @Nullable ManifestFile manifestFile) {
     List<String> names = new ArrayList<>(segmentSet.drainRemovedFileNames());
     names.addAll(copiedSegmentNames);
     names.addAll(producerFiles.drainRemovedFileNames());
+    ManifestFile previousFile = previous.manifestFile();
+    if (previousFile != null
+        && (manifestFile == null || manifestFile.number() != previousFile.number())) {
+      names.addAll(previousFile.listNames());
+    }
     if (!previous.tailFrames().isEmpty()) {
       names.add(FileNames.getFrameFileName(-previous.number()));
     }

@@ -157,9 +157,10 @@ final class ColdReader {
     }
     int fromIndex = log.tail.findBatch(fromOffset);
     int toIndex = log.tail.findReadEnd(fromIndex, toOffset, maxBytes);
-if (toIndex == fromIndex && fromOffset < log.blockEndOffset) {
-// toOffset lies inside a block.
-toIndex++; }
+    if (toIndex == fromIndex && fromOffset < log.blockEndOffset) {
+      // toOffset lies inside a block.
+      toIndex++;
+    }
     List<TailBatch> batches = new ArrayList<>(toIndex - fromIndex);
     for (int index = fromIndex; index < toIndex; index++) {
       batches.add(planBatch(log.tail, index));

@@ -91,7 +91,8 @@ final class PartitionReader {
 
   @Nullable LogSlice readFromMemory(long fromOffset, long toOffset, int maxBytes) {
     TailIndex tail = state.tail;
-    if (fromOffset < Math.max(tail.getStartOffset(), state.blockEndOffset) && fromOffset < toOffset) {
+    if (fromOffset < Math.max(tail.getStartOffset(), state.blockEndOffset)
+        && fromOffset < toOffset) {
       return null;
     }
     int fromIndex = tail.findBatch(fromOffset);

@@ -363,7 +363,11 @@ final class Recovery {
                 ? oldGenerations.stream().map(FileNames::getFrameFileName).toList()
                 : fileWriter.recycleFiles(oldGenerations));
     for (String name : disk.listFiles()) {
-      if (Stream.of(FileNames.SEGMENT_PREFIX, FileNames.PRODUCERS_PREFIX, FileNames.TAIL_PREFIX)
+      if (Stream.of(
+                  FileNames.SEGMENT_PREFIX,
+                  FileNames.PRODUCERS_PREFIX,
+                  FileNames.TAIL_PREFIX,
+                  FileNames.MANIFEST_PREFIX)
               .anyMatch(name::startsWith)
           && !liveNames.contains(name)) {
         obsoleteNames.add(name);

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import java.util.NavigableMap;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.storage.file.OpenFiles;
@@ -14,9 +13,9 @@ import io.quorumlog.storage.state.StoredProducer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -77,16 +76,20 @@ final class SkippedProducers {
       LogState log, ProducerScan scan, SegmentReader reader, List<SkippedData.Batch> batches)
       throws IOException {
     NavigableMap<Long, SkippedData.Batch> batchesByEndOffset = new TreeMap<>();
-batches.forEach(batch -> batchesByEndOffset.put(batch.endOffset(), batch));
-// A skipped block has several batches.
-NavigableMap<Long, StoredProducer> producersByEndOffset = new TreeMap<>();
+    batches.forEach(batch -> batchesByEndOffset.put(batch.endOffset(), batch));
+    // A skipped block has several batches.
+    NavigableMap<Long, StoredProducer> producersByEndOffset = new TreeMap<>();
     Consumer<StoredProducer> collector =
         part ->
             part.splitIntoBatches()
                 .forEach(
                     single -> {
-var skipped = batchesByEndOffset.ceilingEntry(single.getLastEndOffset());
-if (skipped != null && single.getLastEndOffset() > skipped.getValue().fromOffset()) { producersByEndOffset.put(single.getLastEndOffset(), single); } });
+                      var skipped = batchesByEndOffset.ceilingEntry(single.getLastEndOffset());
+                      if (skipped != null
+                          && single.getLastEndOffset() > skipped.getValue().fromOffset()) {
+                        producersByEndOffset.put(single.getLastEndOffset(), single);
+                      }
+                    });
     List<ProducerFile> lostFiles = new ArrayList<>();
     while (!scan.isFinished()) {
       scan.readParts(new ProducerFileReader(reader, _ -> {}, lostFiles::add)).forEach(collector);
@@ -97,9 +100,12 @@ if (skipped != null && single.getLastEndOffset() > skipped.getValue().fromOffset
     List<SkippedData.Batch> result = new ArrayList<>();
     for (SkippedData.Batch batch : batches) {
       List<StoredProducer> producers =
-          List.copyOf(producersByEndOffset.subMap(batch.fromOffset(), false, batch.endOffset(), true).values());
-boolean isSingleBatchKnown = !producers.isEmpty() && batch.endOffset() > log.blockEndOffset;
-result.add(isStateComplete || isSingleBatchKnown ? batch.withProducers(producers) : batch);
+          List.copyOf(
+              producersByEndOffset
+                  .subMap(batch.fromOffset(), false, batch.endOffset(), true)
+                  .values());
+      boolean isSingleBatchKnown = !producers.isEmpty() && batch.endOffset() > log.blockEndOffset;
+      result.add(isStateComplete || isSingleBatchKnown ? batch.withProducers(producers) : batch);
     }
     return result;
   }

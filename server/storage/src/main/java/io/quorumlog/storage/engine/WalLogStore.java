@@ -68,7 +68,7 @@ public final class WalLogStore implements LogStore {
   private final DiskSpaceMonitor diskSpace;
   private final Scrubber scrubber;
   private final long checkpointIntervalMillis;
-private final int maxBlockBytes;
+  private final int maxBlockBytes;
   private final boolean hasLostSyncedData;
   private final long recoveredPosition;
   private final NavigableMap<PartitionId, WalPartitionLog> logs = new TreeMap<>();
@@ -99,7 +99,8 @@ private final int maxBlockBytes;
             settings.get(StorageSettings.PRODUCER_EXPIRATION));
     this.checkpointIntervalMillis = settings.get(StorageSettings.CHECKPOINT_INTERVAL).toMillis();
     this.maxBlockBytes = settings.get(StorageSettings.INDEX_INTERVAL_BYTES);
-this.wal = new WriteAheadLog(
+    this.wal =
+        new WriteAheadLog(
             runtime,
             loop,
             settings,
@@ -402,11 +403,15 @@ this.wal = new WriteAheadLog(
     return diskSpace.getHeadroomBytes() / Math.max(1, logs.size());
   }
 
-  int getMaxBlockBytes() { return maxBlockBytes; }
+  int getMaxBlockBytes() {
+    return maxBlockBytes;
+  }
 
-void countBlock() { runtime.countEvent("storage.block_appended"); }
+  void countBlock() {
+    runtime.countEvent("storage.block_appended");
+  }
 
-RunningClock getClock() {
+  RunningClock getClock() {
     return clock;
   }
 

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.state.BatchBlock;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -18,6 +17,7 @@ import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.cleaner.CompactionPermit;
 import io.quorumlog.storage.cleaner.CompactionRequest;
 import io.quorumlog.storage.cleaner.RangePatch;
+import io.quorumlog.storage.state.BatchBlock;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.RetentionLimits;
@@ -371,20 +371,29 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
-  public void appendBatches(ByteBuf batches, long committedOffset) { checkBatches(batches);
-long maxBlockOffset = store.getFeatureLevel() >= FeatureLevels.BLOCK_ENTRIES ? Math.min(committedOffset, state.snapshot.offset()) : 0;
+  public void appendBatches(ByteBuf batches, long committedOffset) {
+    checkBatches(batches);
+    long maxBlockOffset =
+        store.getFeatureLevel() >= FeatureLevels.BLOCK_ENTRIES
+            ? Math.min(committedOffset, state.snapshot.offset())
+            : 0;
     for (int index = batches.readerIndex(); index < batches.writerIndex(); ) {
       int sizeBytes = BatchHeader.getBatchSizeBytes(batches, index);
       markStored();
-      BatchBlock block = state.endOffset < maxBlockOffset ? BatchBlock.findBlock(batches, index, maxBlockOffset, store.getMaxBlockBytes()) : null;
-long position;
-if (block != null && block.batchCount() > 1) {
- sizeBytes = block.sizeBytes();
- position = wal.appendBlock(partitionId, block, batches, index);
- state.applyBlock(batches, index, position, sizeBytes, block.value());
- store.countBlock();
-} else {
- position = wal.appendBatch(partitionId, state.highWatermark, batches, index, sizeBytes); state.applyBatch(batches, index, position, store.getCoarseTimeMillis()); }
+      BatchBlock block =
+          state.endOffset < maxBlockOffset
+              ? BatchBlock.findBlock(batches, index, maxBlockOffset, store.getMaxBlockBytes())
+              : null;
+      long position;
+      if (block != null && block.batchCount() > 1) {
+        sizeBytes = block.sizeBytes();
+        position = wal.appendBlock(partitionId, block, batches, index);
+        state.applyBlock(batches, index, position, sizeBytes, block.value());
+        store.countBlock();
+      } else {
+        position = wal.appendBatch(partitionId, state.highWatermark, batches, index, sizeBytes);
+        state.applyBatch(batches, index, position, store.getCoarseTimeMillis());
+      }
       store.getCheckpointer().countAppendedBatch(position);
       loggedHighWatermark = state.highWatermark;
       index += sizeBytes;
@@ -573,7 +582,7 @@ if (block != null && block.batchCount() > 1) {
   LogState copyState() {
     LogState copy = LogState.fromStored(state.toStored(partitionId));
     copy.blockEndOffset = state.blockEndOffset;
-copy.tail.removeFirst(copy.tail.findBatch(copy.getCheckpointedOffset()));
+    copy.tail.removeFirst(copy.tail.findBatch(copy.getCheckpointedOffset()));
     return copy;
   }
 

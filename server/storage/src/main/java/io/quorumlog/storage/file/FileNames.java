@@ -12,6 +12,7 @@ public final class FileNames {
   public static final String TAIL_PREFIX = "tail-";
   public static final String SEGMENT_PREFIX = "segment-";
   public static final String PRODUCERS_PREFIX = "producers-";
+  public static final String MANIFEST_PREFIX = "manifest-";
   public static final String SKIPPED_DATA_PREFIX = "skipped-";
 
   /** Segments that started as open ones are numbered from here, apart from all other files. */
@@ -36,6 +37,14 @@ public final class FileNames {
   /** Returns the generations of the WAL files in {@code disk}, in ascending order. */
   public static List<Integer> listWalGenerations(Disk disk) throws IOException {
     return listNumbers(disk, WAL_PREFIX);
+  }
+
+  /**
+   * Returns both copies of the manifest file that checkpoint {@code checkpointNumber} has created.
+   */
+  public static List<String> listManifestNames(int checkpointNumber) {
+    String name = formatName(MANIFEST_PREFIX, checkpointNumber);
+    return List.of(name + "-a", name + "-b");
   }
 
   public static String getSkippedDataFileName(int checkpointNumber) {

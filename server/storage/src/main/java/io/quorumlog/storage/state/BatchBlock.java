@@ -5,8 +5,8 @@ import io.quorumlog.storage.BatchHeader;
 
 /**
  * Consecutive batches of one leader epoch below a state snapshot, which are committed and change no
- * producer state. They share one WAL entry and one entry of the {@link TailIndex}, so that copying a
- * log costs the same whatever the size of its batches (journal/rebuild.md).
+ * producer state. They share one WAL entry and one entry of the {@link TailIndex}, so that copying
+ * a log costs the same whatever the size of its batches (journal/rebuild.md).
  *
  * @param value what replay needs beside the first batch's header, as two unsigned 32-bit halves: by
  *     how much the end offset and the largest timestamp exceed those of that batch
@@ -15,10 +15,11 @@ public record BatchBlock(int batchCount, int sizeBytes, long value) {
   private static final long MAX_DELTA = 0xffff_ffffL;
 
   /**
-   * Returns the longest block from {@code firstIndex} on that ends at or below {@code maxOffset} and
-   * has at most {@code maxBytes}. It has at least one batch.
+   * Returns the longest block from {@code firstIndex} on that ends at or below {@code maxOffset}
+   * and has at most {@code maxBytes}. It has at least one batch.
    */
-  public static BatchBlock findBlock(ByteBuf batches, int firstIndex, long maxOffset, int maxBytes) {
+  public static BatchBlock findBlock(
+      ByteBuf batches, int firstIndex, long maxOffset, int maxBytes) {
     int leaderEpoch = batches.getInt(firstIndex + BatchHeader.LEADER_EPOCH);
     long firstEndOffset = BatchHeader.getEndOffset(batches, firstIndex);
     long firstTimestampMillis = BatchHeader.getIndexedTimestamp(batches, firstIndex);
@@ -31,7 +32,9 @@ public record BatchBlock(int batchCount, int sizeBytes, long value) {
       int batchBytes = BatchHeader.getBatchSizeBytes(batches, index);
       long endOffset = BatchHeader.getEndOffset(batches, index);
       // The difference is unsigned, because clients choose any timestamps.
-      long batchTimestampDelta = Math.max(firstTimestampMillis, BatchHeader.getIndexedTimestamp(batches, index)) - firstTimestampMillis;
+      long batchTimestampDelta =
+          Math.max(firstTimestampMillis, BatchHeader.getIndexedTimestamp(batches, index))
+              - firstTimestampMillis;
       if (batchBytes > maxBytes - sizeBytes
           || endOffset > maxOffset
           || endOffset - firstEndOffset > MAX_DELTA

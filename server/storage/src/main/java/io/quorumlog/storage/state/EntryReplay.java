@@ -77,8 +77,15 @@ public final class EntryReplay implements AutoCloseable {
       int payloadIndex = entryIndex + WalEntry.HEADER_BYTES;
       int payloadBytes = entries.getInt(entryIndex + WalEntry.PAYLOAD_SIZE);
       if (type == WalEntry.Type.BLOCK) {
- queue.log().applyBlock(entries, payloadIndex, position + WalEntry.HEADER_BYTES, payloadBytes, entries.getLong(entryIndex + WalEntry.VALUE));
-} else if (type == WalEntry.Type.SNAPSHOT_CHUNK) {
+        queue
+            .log()
+            .applyBlock(
+                entries,
+                payloadIndex,
+                position + WalEntry.HEADER_BYTES,
+                payloadBytes,
+                entries.getLong(entryIndex + WalEntry.VALUE));
+      } else if (type == WalEntry.Type.SNAPSHOT_CHUNK) {
         queue
             .log()
             .applySnapshotChunk(

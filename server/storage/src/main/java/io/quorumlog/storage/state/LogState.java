@@ -54,7 +54,32 @@ public final class LogState {
       @Since(value = FeatureLevels.STORES_UNREADABLE_RANGES, ignorable = true)
           List<OffsetRange> unreadableRanges,
       @Since(value = FeatureLevels.REMOTE_STORAGE, defaultValue = NO_REMOTE_START)
-          long remoteStartOffset) {}
+          long remoteStartOffset) {
+    public Stored withExtents(List<Extent> newExtents) {
+      return new Stored(
+          partitionId,
+          startOffset,
+          endOffset,
+          highWatermark,
+          caughtUpEpoch,
+          hasLostTail,
+          hasUnreadableRange,
+          lostSpillNumber,
+          epochs,
+          spill,
+          producers,
+          newExtents,
+          tailStartOffset,
+          tailFields,
+          tombstones,
+          inheritedHorizon,
+          lastGapEndOffset,
+          snapshot,
+          transactions,
+          unreadableRanges,
+          remoteStartOffset);
+    }
+  }
 
   public static final long NO_REMOTE_START = -1;
 
@@ -97,10 +122,13 @@ public final class LogState {
   /** All later batches, and those in segments that are still cached. */
   public TailIndex tail = new TailIndex(0);
 
-  /** Only the entries of {@link #tail} up to this offset can be a {@link BatchBlock}. It is not stored. */
-public long blockEndOffset;
+  /**
+   * Only the entries of {@link #tail} up to this offset can be a {@link BatchBlock}. It is not
+   * stored.
+   */
+  public long blockEndOffset;
 
-public TombstoneState tombstones = TombstoneState.NONE;
+  public TombstoneState tombstones = TombstoneState.NONE;
 
   /** The tombstone horizon that the batches copied from a leader already had. */
   public long inheritedHorizon;
@@ -340,16 +368,20 @@ public TombstoneState tombstones = TombstoneState.NONE;
     }
   }
 
-  /** Like {@link #applyBatch}, for a {@link BatchBlock} of which only the first header is present. */
-public void applyBlock(ByteBuf batches, int firstIndex, long position, int sizeBytes, long value) {
-  epochs.addBatch(batches.getInt(firstIndex + BatchHeader.LEADER_EPOCH), endOffset);
-  endOffset = BatchBlock.getEndOffset(batches, firstIndex, value);
-  highWatermark = endOffset;
-  blockEndOffset = endOffset;
-  tail.addBatch(endOffset, position, sizeBytes, BatchBlock.getMaxTimestamp(batches, firstIndex, value));
-}
+  /**
+   * Like {@link #applyBatch}, for a {@link BatchBlock} of which only the first header is present.
+   */
+  public void applyBlock(
+      ByteBuf batches, int firstIndex, long position, int sizeBytes, long value) {
+    epochs.addBatch(batches.getInt(firstIndex + BatchHeader.LEADER_EPOCH), endOffset);
+    endOffset = BatchBlock.getEndOffset(batches, firstIndex, value);
+    highWatermark = endOffset;
+    blockEndOffset = endOffset;
+    tail.addBatch(
+        endOffset, position, sizeBytes, BatchBlock.getMaxTimestamp(batches, firstIndex, value));
+  }
 
-/** Applies the type and value of a WAL entry. */
+  /** Applies the type and value of a WAL entry. */
   public void applyEntry(WalEntry.Type type, long value) {
     switch (type) {
       case BATCH, HIGH_WATERMARK -> highWatermark = Math.max(highWatermark, value);
@@ -572,7 +604,7 @@ public void applyBlock(ByteBuf batches, int firstIndex, long position, int sizeB
     transactions = null;
     extents = List.of();
     tail = new TailIndex(offset);
-blockEndOffset = 0;
+    blockEndOffset = 0;
     tombstones = TombstoneState.NONE;
     inheritedHorizon = 0;
   }

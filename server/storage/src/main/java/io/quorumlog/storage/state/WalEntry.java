@@ -47,8 +47,8 @@ public final class WalEntry {
     /** The payload is one {@link SnapshotChunk}. */
     SNAPSHOT_CHUNK(16),
     SNAPSHOT_ABANDONED(17),
-/** The payload is several batches, and the value is that of their {@link BatchBlock}. */
-BLOCK(41),
+    /** The payload is several batches, and the value is that of their {@link BatchBlock}. */
+    BLOCK(41),
     /** The value is the start of a damaged offset range, and the payload its end (int64). */
     UNREADABLE_OFFSETS(24),
     /** Removes a range, in the layout of {@link #UNREADABLE_OFFSETS}. */

@@ -106,13 +106,18 @@ public final class FrameReader {
     readRange(frame, position, sizeBytes, 0, ByteBuffer.wrap(bytes), 0);
     ByteBuf batch = Unpooled.wrappedBuffer(bytes);
     // The entry of a BatchBlock has several batches.
-int index = 0;
-do {
- int batchBytes = sizeBytes - index < BatchHeader.SIZE_BYTES ? 0 : BatchHeader.getBatchSizeBytes(batch, index);
- if (batchBytes < BatchHeader.SIZE_BYTES || batchBytes > sizeBytes - index) {
-  throw new DamagedDataException("no batch of sizeBytes=%d starts at WAL position=%d".formatted(sizeBytes, position)); }
- index += batchBytes;
-} while (index < sizeBytes);
+    int index = 0;
+    do {
+      int batchBytes =
+          sizeBytes - index < BatchHeader.SIZE_BYTES
+              ? 0
+              : BatchHeader.getBatchSizeBytes(batch, index);
+      if (batchBytes < BatchHeader.SIZE_BYTES || batchBytes > sizeBytes - index) {
+        throw new DamagedDataException(
+            "no batch of sizeBytes=%d starts at WAL position=%d".formatted(sizeBytes, position));
+      }
+      index += batchBytes;
+    } while (index < sizeBytes);
     return batch;
   }
 

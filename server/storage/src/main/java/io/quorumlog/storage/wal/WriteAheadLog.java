@@ -1,6 +1,5 @@
 package io.quorumlog.storage.wal;
 
-import io.quorumlog.storage.state.BatchBlock;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -14,6 +13,7 @@ import io.quorumlog.storage.MarkerBatch;
 import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.RetentionSource;
 import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.state.BatchBlock;
 import io.quorumlog.storage.state.WalEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -151,14 +151,25 @@ public final class WriteAheadLog {
   /** Appends the batch at {@code batchIndex} and returns the position of its first byte. */
   public long appendBatch(
       PartitionId partitionId, long highWatermark, ByteBuf batches, int batchIndex, int sizeBytes) {
-    return appendRecords(WalEntry.Type.BATCH, partitionId, highWatermark, batches, batchIndex, sizeBytes); }
+    return appendRecords(
+        WalEntry.Type.BATCH, partitionId, highWatermark, batches, batchIndex, sizeBytes);
+  }
 
-/** Like {@link #appendBatch}, for the {@code block} that starts at {@code firstIndex}. */
-public long appendBlock(PartitionId partitionId, BatchBlock block, ByteBuf batches, int firstIndex) {
- return appendRecords(WalEntry.Type.BLOCK, partitionId, block.value(), batches, firstIndex, block.sizeBytes()); }
+  /** Like {@link #appendBatch}, for the {@code block} that starts at {@code firstIndex}. */
+  public long appendBlock(
+      PartitionId partitionId, BatchBlock block, ByteBuf batches, int firstIndex) {
+    return appendRecords(
+        WalEntry.Type.BLOCK, partitionId, block.value(), batches, firstIndex, block.sizeBytes());
+  }
 
-private long appendRecords(WalEntry.Type type, PartitionId partitionId, long value, ByteBuf batches, int batchIndex, int sizeBytes) {
-appendHeader(type, partitionId, value, sizeBytes);
+  private long appendRecords(
+      WalEntry.Type type,
+      PartitionId partitionId,
+      long value,
+      ByteBuf batches,
+      int batchIndex,
+      int sizeBytes) {
+    appendHeader(type, partitionId, value, sizeBytes);
     long position = buffer.getEndPosition();
     buffer.appendBytes(batches, batchIndex, sizeBytes);
     if (sizeBytes >= minBypassBatchBytes && submittedPosition >= minBypassPosition) {

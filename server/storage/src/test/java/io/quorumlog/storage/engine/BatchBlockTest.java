@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.TestBatch;
-import io.quorumlog.storage.file.FileNames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +44,10 @@ class BatchBlockTest {
       assertThat(readBytes(copy, offset, BATCH_COUNT, 1)).isEqualTo(batch.encode());
       assertThat(copy.findEpochOfOffset(offset)).isEqualTo(batch.leaderEpoch());
       // A snapshot has the last five batches of each of the three producers.
-if (offset >= BATCH_COUNT - 15) { assertThat(harness.checkSequence(copy, batch)).isEqualTo(harness.checkSequence(source, batch)); }
+      if (offset >= BATCH_COUNT - 15) {
+        assertThat(harness.checkSequence(copy, batch))
+            .isEqualTo(harness.checkSequence(source, batch));
+      }
       long timestampMillis = batch.timestamps().getFirst();
       assertThat(harness.findOffsetByTimestamp(copy, timestampMillis))
           .isEqualTo(harness.findOffsetByTimestamp(source, timestampMillis));
@@ -92,8 +93,17 @@ if (offset >= BATCH_COUNT - 15) { assertThat(harness.checkSequence(copy, batch))
     var random = new SplittableRandom(7);
     for (int offset = 0; offset < BATCH_COUNT; offset++) {
       // Every twentieth timestamp is too far from the others for one block.
-      long timestampMillis = offset % 20 == 19 ? (1L << 40) + offset : 10L * offset + random.nextInt(100);
-      batches.add(new TestBatch(offset, offset / 25, offset % 3, (short) 0, offset / 3, List.of(timestampMillis), 40));
+      long timestampMillis =
+          offset % 20 == 19 ? (1L << 40) + offset : 10L * offset + random.nextInt(100);
+      batches.add(
+          new TestBatch(
+              offset,
+              offset / 25,
+              offset % 3,
+              (short) 0,
+              offset / 3,
+              List.of(timestampMillis),
+              40));
     }
     PartitionLog source = harness.openLog(0);
     source.appendBatches(TestBatch.encodeAll(batches));

@@ -28,7 +28,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class Backlog {
   private static final int READER_COUNT = 2;
-private static final int MAX_PASS_COUNT = 2;
+  private static final int MAX_PASS_COUNT = 2;
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
@@ -40,9 +40,8 @@ private static final int MAX_PASS_COUNT = 2;
   private final long[] recordCounts;
   private long sizeBytes;
 
-/** The checker counts each pass over the records as a group of its own. */
-private int passIndex;
-
+  /** The checker counts each pass over the records as a group of its own. */
+  private int passIndex;
 
   public Backlog(
       Workload workload, TopicSet topics, String bootstrapServers, Violations violations) {
@@ -52,7 +51,12 @@ private int passIndex;
     this.violations = violations;
     checker =
         new RecordChecker(
-            topics.getPartitionCount(), topics::getTopicPartition, 1, MAX_PASS_COUNT, _ -> true, violations);
+            topics.getPartitionCount(),
+            topics::getTopicPartition,
+            1,
+            MAX_PASS_COUNT,
+            _ -> true,
+            violations);
     recordCounts = new long[topics.getPartitionCount()];
   }
 
@@ -114,8 +118,9 @@ private int passIndex;
       readers.getLast().startWithIdleTimeout(PROGRESS_TIMEOUT);
     }
     for (ConsumerLoop reader : readers) {
-      reader.waitUntilStopped(); }
-passIndex++;
+      reader.waitUntilStopped();
+    }
+    passIndex++;
   }
 
   private ConsumerLoop createReader(int readerIndex) {
