@@ -141,6 +141,7 @@ public final class BrokerNode implements Node {
     ControllerSession session =
         new QuorumSession(runtime, loop, settings, identity, history, metadata, observer);
     Replicas replicas = new ReplicaManager(runtime, loop, settings, store, metadata, session);
+    loop.setInputSchedule(replicas::getNextInputNanos);
     services =
         new BrokerServices(
             runtime, loop, settings, metadata, session, replicas, store, new LoadMeter());

@@ -107,8 +107,6 @@ final class BrokerFixture {
                     _ -> new ClockRange(loop.getWallClockMillis(), loop.getWallClockMillis()),
                     "getAppendTimeMillis",
                     arguments -> arguments[0],
-                    "getNextInputNanos",
-                    _ -> 0L,
                     "getTickIntervalNanos",
                     _ -> tickIntervalNanos,
                     "getReplica",

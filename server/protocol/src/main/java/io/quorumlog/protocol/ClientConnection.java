@@ -414,8 +414,8 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
-  void deferInput(long deadlineNanos) {
-    transport.deferInput(deadlineNanos);
+  void setInputPaced(boolean paced) {
+    transport.setInputPaced(paced);
   }
 
   void addReadSuspension() {

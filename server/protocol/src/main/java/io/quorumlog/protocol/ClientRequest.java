@@ -145,8 +145,8 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
-  public void deferInput(long deadlineNanos) {
-    connection.deferInput(deadlineNanos);
+  public void setInputPaced(boolean paced) {
+    connection.setInputPaced(paced);
   }
 
   @Override

@@ -69,8 +69,8 @@ public interface RequestContext {
   /** Stops reading from the connection for {@code throttleMillis}, which may be 0 (KIP-219). */
   default void throttleConnection(int throttleMillis) {}
 
-  /** Declares that the connection's next requests need not be read before {@code deadlineNanos}. */
-  default void deferInput(long deadlineNanos) {}
+  /** Declares whether the connection's next requests can wait for a tick before they are read. */
+  default void setInputPaced(boolean paced) {}
 
   boolean isConnected();
 

@@ -98,10 +98,10 @@ public interface Connection {
   void setReadEnabled(boolean enabled);
 
   /**
-   * Permits leaving further input in the socket until {@code deadlineNanos}, so that it wakes
-   * nobody. It is then delivered before any timer that has expired by that time runs.
+   * Permits leaving further input in the socket until the next time of {@link
+   * EventLoop#setInputSchedule}, so that it wakes nobody. A frame that arrives in parts ends that.
    */
-  default void deferInput(long deadlineNanos) {}
+  default void setInputPaced(boolean paced) {}
 
   /**
    * Closes after a best-effort flush. No callback follows, not even {@link

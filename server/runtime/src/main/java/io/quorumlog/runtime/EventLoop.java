@@ -3,6 +3,7 @@ package io.quorumlog.runtime;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -78,6 +79,14 @@ public interface EventLoop extends Executor {
    * nearly saturated. Callbacks stay on this loop, but input may then follow an expired timer.
    */
   default void allowNetworkThreads(int maxThreadCount) {}
+
+  /**
+   * {@code schedule} returns when to read the paced connections next, or 0 to end their pacing.
+   * Their input is delivered before any timer that has expired by that time runs.
+   *
+   * @see Connection#setInputPaced
+   */
+  default void setInputSchedule(LongSupplier schedule) {}
 
   /** Names the running task in the warning that follows if it takes long. */
   default void setTaskName(String name) {}

@@ -80,13 +80,9 @@ final class FetchScheduler {
   /** The request that follows a small response would wait for a tick, so it is read with that. */
   void recordResponse(FetchSession session, RequestContext context, FetchPass pass) {
     session.answeredRunNanos = lastRunNanos;
-    if (pass.getRecordBytes() <= MAX_SMALL_RESPONSE_BYTES) {
-      smallResponseCount++;
-      long inputNanos = replicas.getNextInputNanos();
-      if (inputNanos != 0 && !pass.isUrgent()) {
-        context.deferInput(inputNanos);
-      }
-    }
+    boolean isSmall = pass.getRecordBytes() <= MAX_SMALL_RESPONSE_BYTES;
+    smallResponseCount += isSmall ? 1 : 0;
+    context.setInputPaced(isSmall && !pass.isUrgent());
   }
 
   /** Returns whether {@code session} has had its response of the current interval. */

@@ -141,6 +141,9 @@ final class DeferredBatches {
           "produce.max.deferred.bytes=%d is reached".formatted(maxQueuedBytes));
       return;
     }
+    if (isLeader && !isStoreAccepting(append)) {
+      runtime.countEvent("broker.produce_waited_for_storage");
+    }
     QueueKey key = new QueueKey(append);
     Entry entry = new Entry(append, copyBatch(batch), validation, !isLeader);
     limit.addBytes(batch.limit() + OVERHEAD_BYTES);

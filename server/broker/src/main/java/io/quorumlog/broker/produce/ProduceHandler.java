@@ -62,7 +62,6 @@ public final class ProduceHandler {
           "this user or address has reached max.producer.ids.per.client: reuse producers");
 
   private final SliceScheduler slices;
-  private final Replicas replicas;
   private final EventLoop loop;
   private final LogStore store;
   private final LoadMeter loadMeter;
@@ -91,7 +90,6 @@ public final class ProduceHandler {
 
   public ProduceHandler(BrokerServices services, TransactionVerifier transactionVerifier) {
     this.transactionVerifier = transactionVerifier;
-    replicas = services.replicas();
     loop = services.loop();
     slices = new SliceScheduler(loop);
     store = services.store();
@@ -251,10 +249,7 @@ public final class ProduceHandler {
   private void finishSubmission(
       ProduceRequestData request, PendingProduce pending, int recordBytes) {
     pending.chargeQuota(recordBytes);
-    long inputNanos = replicas.getNextInputNanos();
-    if (inputNanos != 0 && recordBytes < Replicas.MIN_FULL_BATCH_BYTES) {
-      pending.context.deferInput(inputNanos);
-    }
+    pending.context.setInputPaced(recordBytes < Replicas.MIN_FULL_BATCH_BYTES);
     // Kafka ignores the timeout unless acks=all, so other requests may carry any value.
     pending.finishSubmission(
         deadlines,

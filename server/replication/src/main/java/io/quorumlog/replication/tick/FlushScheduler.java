@@ -111,7 +111,8 @@ public final class FlushScheduler {
       return 0;
     }
     long nowNanos = clock.getNanos() + INPUT_LEAD_NANOS;
-    return loop.getNanos() + interval.roundDown(nowNanos) + interval.getNanos() - nowNanos;
+    long stepNanos = interval.getInputStepNanos();
+    return loop.getNanos() + stepNanos - Math.floorMod(nowNanos, stepNanos);
   }
 
   /** Returns how short of CPU time this broker is, from 0 to 5. */

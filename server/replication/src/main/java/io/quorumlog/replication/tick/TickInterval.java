@@ -21,6 +21,7 @@ public final class TickInterval {
 
   private static final int MAX_HALVING_COUNT = 6;
   private static final int SYNC_DELAY_DIVISOR = 4;
+  private static final int INPUT_STEP_DIVISOR = 2;
 
   /** Bounds the interval while acknowledgements are slow, as a multiple of that for the load. */
   private static final int MAX_STRETCH = 4;
@@ -52,6 +53,14 @@ public final class TickInterval {
   /** Returns how long a sync waits for the frames of further peers. */
   long getSyncDelayNanos() {
     return Math.min(intervalNanos, nominalNanos) / SYNC_DELAY_DIVISOR;
+  }
+
+  /**
+   * Returns the time between two reads of the paced connections. It divides the interval, and bounds
+   * the delay of a request that waits for no tick, such as a Metadata request in a failover.
+   */
+  long getInputStepNanos() {
+    return Math.min(intervalNanos, Math.max(1, nominalNanos / INPUT_STEP_DIVISOR));
   }
 
   /** Counts one append to a log toward the load. */

@@ -51,6 +51,7 @@ final class MovableChannel extends ChannelDuplexHandler {
   private @Nullable ScheduledFuture<?> assemblyTimer;
 
   private SystemEventLoop socketLoop;
+  private PacedIoHandler.@Nullable Registration registration;
   private boolean moving;
   private long bulkEndNanos;
 
@@ -184,6 +185,18 @@ final class MovableChannel extends ChannelDuplexHandler {
     if (requested != readRequested) {
       readRequested = requested;
       requestAutoReadUpdate();
+    }
+  }
+
+  /** A socket on a network thread is not paced, because each change would be a hand-off. */
+  void setInputPaced(boolean paced) {
+    if (isOnOwnerLoop()) {
+      if (registration == null || !registration.isValid()) {
+        registration = owner.getIoHandler().findRegistration(channel);
+      }
+      if (registration != null) {
+        registration.setPaced(paced);
+      }
     }
   }
 
@@ -353,14 +366,14 @@ final class MovableChannel extends ChannelDuplexHandler {
         .getNettyLoop()
         .register(channel)
         .addListener(
-            registration ->
+            result ->
                 owner.execute(
                     () -> {
                       owner.runtime.getMovingChannels().remove(channel);
                       owner.runtime.countEvent("network.socket_moved");
                       socketLoop = target;
                       finishMove();
-                      if (!registration.isSuccess()) {
+                      if (!result.isSuccess()) {
                         connection.handleChannelClose();
                       }
                     }));

@@ -51,7 +51,6 @@ final class SystemConnection implements Connection {
   private final Runnable postponedDeliveryTask = this::deliverPostponedInput;
   private final PostponedDeliveries.DeliveryCost deliveryCost =
       new PostponedDeliveries.DeliveryCost();
-  private final Runnable resumeTask = this::resumeInput;
   private @Nullable ConnectionHandler handler;
   private @Nullable ChannelFuture connectAttempt;
   private @Nullable MovableChannel channel;
@@ -71,7 +70,6 @@ final class SystemConnection implements Connection {
   private boolean flushScheduled;
   private boolean writable = true;
   private boolean readEnabled = true;
-  private boolean inputDeferred;
   private boolean deliveryPostponed;
   private boolean delivering;
   private boolean isFrameAnnounced;
@@ -157,19 +155,11 @@ final class SystemConnection implements Connection {
     }
   }
 
-  /** A socket on a network thread is not deferred, because each change would be a hand-off. */
   @Override
-  public void deferInput(long deadlineNanos) {
-    if (!inputDeferred && channel != null && channel.isOnOwnerLoop()) {
-      inputDeferred = true;
-      loop.deferInput(deadlineNanos, resumeTask);
-      updateReadRequested();
+  public void setInputPaced(boolean paced) {
+    if (open && channel != null) {
+      channel.setInputPaced(paced);
     }
-  }
-
-  private void resumeInput() {
-    inputDeferred = false;
-    updateReadRequested();
   }
 
   private void deliverPostponedInput() {
@@ -182,9 +172,7 @@ final class SystemConnection implements Connection {
   private void updateReadRequested() {
     if (open && channel != null) {
       channel.setReadRequested(
-          !inputDeferred
-              && ((readEnabled && !deliveryPostponed)
-                  || reader.getBufferedBytes() < READ_BUFFER_BYTES));
+          (readEnabled && !deliveryPostponed) || reader.getBufferedBytes() < READ_BUFFER_BYTES);
     }
   }
 
@@ -512,6 +500,7 @@ final class SystemConnection implements Connection {
 
   private void announceFrame() {
     isFrameAnnounced = true;
+    setInputPaced(false);
     getHandler().handleIncompleteFrame(reader.getFrameBytes());
   }
 

@@ -1,6 +1,7 @@
 package io.quorumlog.runtime.system;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.quorumlog.runtime.EventLoop;
@@ -10,12 +11,16 @@ import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.runtime.Worker;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -50,6 +55,11 @@ final class SystemEventLoop implements EventLoop {
 
   private static final long DO_NOT_WAIT = -1;
 
+  /** Each lookup searches all platform beans, and the first one loads many classes. */
+  private static final class ThreadBeanHolder {
+    static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+  }
+
   final SystemRuntime runtime;
 
   /** The read buffers that network threads have passed to this loop, which has not taken them. */
@@ -61,10 +71,10 @@ final class SystemEventLoop implements EventLoop {
   private final Thread thread;
   private final KernelThreadState threadState = new KernelThreadState();
   private final ManualIoEventLoop nettyLoop;
+  private final PacedIoHandler ioHandler;
   private final RandomGenerator random;
   private final Network network;
   private final TimerQueue timers = new TimerQueue();
-  private final TimerQueue deferredInputs = new TimerQueue();
   private final PostponedDeliveries postponedDeliveries = new PostponedDeliveries();
   private final ArrayDeque<Runnable> nodeFlushes = new ArrayDeque<>();
   private final ArrayDeque<Runnable> clientFlushes = new ArrayDeque<>();
@@ -98,8 +108,14 @@ final class SystemEventLoop implements EventLoop {
     this.network = new SystemNetwork(this, transport);
     this.thread = new FastThreadLocalThread(this::runLoop, name);
     thread.setDaemon(true);
+    var createdHandler = new AtomicReference<PacedIoHandler>();
+    IoHandlerFactory transportFactory = transport.createIoHandlerFactory();
+    IoHandlerFactory handlerFactory =
+        executor ->
+            createdHandler.updateAndGet(
+                _ -> new PacedIoHandler(() -> transportFactory.newHandler(executor)));
     this.nettyLoop =
-        new ManualIoEventLoop(thread, transport.createIoHandlerFactory()) {
+        new ManualIoEventLoop(thread, handlerFactory) {
           // Netty asks again after it has armed its wake-up, so no task from another thread is
           // missed.
           @Override
@@ -112,6 +128,7 @@ final class SystemEventLoop implements EventLoop {
                 && sharedChunkWrites.isEmpty();
           }
         };
+    this.ioHandler = Objects.requireNonNull(createdHandler.get());
   }
 
   @Override
@@ -140,7 +157,7 @@ final class SystemEventLoop implements EventLoop {
 
   @Override
   public long getCpuNanos() {
-    return Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
+    return Math.max(0, ThreadBeanHolder.BEAN.getThreadCpuTime(thread.threadId()));
   }
 
   @Override
@@ -176,6 +193,11 @@ final class SystemEventLoop implements EventLoop {
   @Override
   public void allowNetworkThreads(int maxThreadCount) {
     setSocketPlacement(new NetworkThreads(this, maxThreadCount));
+  }
+
+  @Override
+  public void setInputSchedule(LongSupplier schedule) {
+    ioHandler.setSchedule(schedule);
   }
 
   @Override
@@ -230,11 +252,8 @@ final class SystemEventLoop implements EventLoop {
     (isClient ? clientFlushes : nodeFlushes).add(flush);
   }
 
-  /**
-   * Runs {@code resume} at {@code deadlineNanos}, and then polls the sockets before other timers.
-   */
-  void deferInput(long deadlineNanos, Runnable resume) {
-    deferredInputs.add(deadlineNanos, resume);
+  PacedIoHandler getIoHandler() {
+    return ioHandler;
   }
 
   /**
@@ -318,11 +337,10 @@ final class SystemEventLoop implements EventLoop {
     clientInputNanos = 0;
     nettyLoop.run(computeWaitNanos());
     long nowNanos = getNanos();
-    if (runExpired(deferredInputs, nowNanos)) {
-      nettyLoop.runNow();
+    if (ioHandler.pollIfDue(nowNanos)) {
       nowNanos = getNanos();
     }
-    runExpired(timers, nowNanos);
+    runExpiredTimers(nowNanos);
     runQueuedTasks();
     runFlushes(nodeFlushes);
     postponedDeliveries.switchQueues();
@@ -348,7 +366,7 @@ final class SystemEventLoop implements EventLoop {
 
   private long computeWaitNanos() {
     long deadlineNanos =
-        Math.min(timers.getNextDeadlineNanos(), deferredInputs.getNextDeadlineNanos());
+        Math.min(timers.getNextDeadlineNanos(), ioHandler.getNextPollNanos());
     if (deadlineNanos == Long.MAX_VALUE) {
       return WAIT_FOREVER;
     }
@@ -356,16 +374,12 @@ final class SystemEventLoop implements EventLoop {
     return remainingNanos > 0 ? remainingNanos : DO_NOT_WAIT;
   }
 
-  /** Returns whether {@code queue} had an expired task. */
-  private boolean runExpired(TimerQueue queue, long nowNanos) {
-    boolean hadExpiredTask = false;
-    for (Runnable task = queue.pollExpired(nowNanos);
+  private void runExpiredTimers(long nowNanos) {
+    for (Runnable task = timers.pollExpired(nowNanos);
         task != null;
-        task = queue.pollExpired(nowNanos)) {
-      hadExpiredTask = true;
+        task = timers.pollExpired(nowNanos)) {
       runFailStop(task);
     }
-    return hadExpiredTask;
   }
 
   /**

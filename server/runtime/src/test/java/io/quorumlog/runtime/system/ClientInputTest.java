@@ -71,16 +71,18 @@ class ClientInputTest {
   }
 
   @Test
-  void deliversDeferredInputAtItsDeadlineAndBeforeTimersOfThatTime() throws Exception {
+  void deliversPacedInputAtItsDeadlineAndBeforeTimersOfThatTime() throws Exception {
     Socket socket = connectClient();
     var deadlineNanos = new CompletableFuture<Long>();
     frameAction =
         connection -> {
           if (deadlineNanos.complete(loop.getNanos() + TimeUnit.SECONDS.toNanos(1))) {
-            connection.deferInput(deadlineNanos.join());
+            loop.setInputSchedule(deadlineNanos::join);
+            connection.setInputPaced(true);
             loop.schedule(deadlineNanos.join() - loop.getNanos(), () -> events.add("timer"));
           } else {
             events.add(loop.getNanos() < deadlineNanos.join() ? "early" : "due");
+            loop.setInputSchedule(() -> 0);
           }
         };
     sendFrame(socket);
@@ -88,6 +90,42 @@ class ClientInputTest {
     sendFrame(socket);
 
     assertThat(takeEvents(3)).containsExactly("due", "frame", "timer");
+    sendFrame(socket);
+    assertThat(takeEvents(2)).containsExactly("due", "frame");
+  }
+
+  @Test
+  void deliversWaitingInputWhenPacingEnds() throws Exception {
+    Socket socket = connectClient();
+    Connection connection = pauseInputByPacing(socket);
+    sendFrame(socket);
+
+    loop.execute(() -> connection.setInputPaced(false));
+
+    assertThat(takeEvents(1)).containsExactly("frame");
+  }
+
+  @Test
+  void deliversWaitingInputWhenPacedClientDisconnects() throws Exception {
+    Socket socket = connectClient();
+    var _ = pauseInputByPacing(socket);
+    sendFrame(socket);
+
+    socket.close();
+
+    assertThat(takeEvents(1)).containsExactly("frame");
+  }
+
+  @Test
+  void writesLargeResponseToPacedClient() throws Exception {
+    Socket socket = connectClient();
+    Connection connection = pauseInputByPacing(socket);
+    int responseBytes = 8 << 20;
+
+    loop.execute(() -> connection.sendFrame(output -> output.writeZero(responseBytes)));
+
+    assertThat(socket.getInputStream().readNBytes(Integer.BYTES + responseBytes))
+        .hasSize(Integer.BYTES + responseBytes);
   }
 
   @Test
@@ -151,6 +189,20 @@ class ClientInputTest {
 
     assertThat(unsentBytes.join()).isPositive();
     socket.getInputStream().skipNBytes(Integer.BYTES + responseBytes);
+  }
+
+  /** Returns the server's end of {@code socket}, whose next poll is in an hour. */
+  private Connection pauseInputByPacing(Socket socket) throws Exception {
+    var paced = new CompletableFuture<Connection>();
+    frameAction =
+        connection -> {
+          loop.setInputSchedule(() -> loop.getNanos() + TimeUnit.HOURS.toNanos(1));
+          connection.setInputPaced(true);
+          paced.complete(connection);
+        };
+    sendFrame(socket);
+    assertThat(takeEvents(1)).containsExactly("frame");
+    return paced.join();
   }
 
   private void countAcceptedConnection() {
