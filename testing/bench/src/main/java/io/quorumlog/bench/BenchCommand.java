@@ -28,6 +28,7 @@ import picocli.CommandLine.Spec;
       InjectCommand.class,
       KafkaCommand.class,
       MergeCommand.class,
+      ReplayCommand.class,
       StressCommand.class,
       TransactionsCommand.class
     },
