@@ -141,7 +141,7 @@ final class FetchPass {
 
   /** Returns the results with those of each topic adjacent, in request order without a session. */
   List<PartitionResult> listResultsByTopic() {
-    if (results.size() < 2) {
+    if (results.size() < 2 || (session.id != FetchSession.NO_SESSION_ID && hasOneTopic())) {
       return results;
     }
     List<PartitionResult> sorted = new ArrayList<>(results);
@@ -159,6 +159,16 @@ final class FetchPass {
     sorted.clear();
     resultsByTopic.values().forEach(sorted::addAll);
     return sorted;
+  }
+
+  private boolean hasOneTopic() {
+    PartitionKey firstKey = results.getFirst().partition().key;
+    for (PartitionResult result : results) {
+      if (!result.partition().key.hasSameTopic(firstKey)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Starts reading the partitions whose records this pass could not take from memory. */

@@ -17,6 +17,19 @@ record PartitionKey(String topicName, Uuid topicId, int partitionIndex) {
         : image.getTopic(topicName);
   }
 
+  /** The generated method runs through method handles, which are slow until they are optimized. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PartitionKey key
+        && partitionIndex == key.partitionIndex
+        && hasSameTopic(key);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (topicName.hashCode() + topicId.hashCode()) + partitionIndex;
+  }
+
   boolean hasSameTopic(PartitionKey other) {
     return topicId.equals(other.topicId) && topicName.equals(other.topicName);
   }
