@@ -48,6 +48,7 @@ They pass since `2ff0fbc0`, which relaxed that check and the promise for trimmed
    With one in it, 4 of 8 stalled for 30 s. At `fe1d4cc6` those partitions stalled for 0.7 s. It is now off by default.
 5. **A librdkafka consumer with `group.protocol=consumer` hung for the rest of a run. Open.** It looks like
    [the client's deadlock](dependency-contracts.md#a-librdkafka-consumer-that-hangs-in-a-commit) again, and again no stacks were taken.
+   A later attempt did not reproduce it: 24 such members committed synchronously on 96 partitions through 26 rounds in 7 minutes, which killed one broker, two within 300 ms, or all nodes. None paused a broker, which the known deadlock needs.
 
 **Errors of the extension.** In seed 101 it read a recreated topic with a single Fetch, and took three short responses for missing records. It now reads to the end offset, and later runs passed.
 In seed 104 it expected groups to read a topic to which they did not subscribe. That history passes the corrected check.
