@@ -90,7 +90,8 @@ final class ReplayCommand implements Callable<Integer> {
                 broker.getEndpoint(), topics.getNames().getFirst(), workload.partitionsPerTopic());
         topic.writeBatches(workload, (long) backlogMebibytes << 20);
         var run = new Run(broker.pid(), cluster.getDataDirectory(broker), topic, threads);
-        JsonFiles.writeValue(outputDirectory.resolve("replay.json"), run.runPhases(workload, probe));
+        JsonFiles.writeValue(
+            outputDirectory.resolve("replay.json"), run.runPhases(workload, probe));
         return 0;
       } catch (ExecutionException | TimeoutException e) {
         throw new StartupException("the replay failed: " + e.getMessage(), e);

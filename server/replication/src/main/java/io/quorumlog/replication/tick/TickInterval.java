@@ -56,8 +56,8 @@ public final class TickInterval {
   }
 
   /**
-   * Returns the time between two reads of the paced connections. It divides the interval, and bounds
-   * the delay of a request that waits for no tick, such as a Metadata request in a failover.
+   * Returns the time between two reads of the paced connections. It divides the interval, and
+   * bounds the delay of a request that waits for no tick, such as a Metadata request in a failover.
    */
   long getInputStepNanos() {
     return Math.min(intervalNanos, Math.max(1, nominalNanos / INPUT_STEP_DIVISOR));

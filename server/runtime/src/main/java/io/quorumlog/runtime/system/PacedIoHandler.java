@@ -39,7 +39,8 @@ final class PacedIoHandler implements IoHandler {
 
   private final Supplier<IoHandler> handlerFactory;
   private final IoHandler mainHandler;
-  private final IdentityHashMap<Object, Registration> registrationsByHandle = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Registration> registrationsByHandle =
+      new IdentityHashMap<>();
   private @Nullable IoHandler pacedHandler;
   private LongSupplier schedule = () -> 0;
 

@@ -365,8 +365,7 @@ final class SystemEventLoop implements EventLoop {
   }
 
   private long computeWaitNanos() {
-    long deadlineNanos =
-        Math.min(timers.getNextDeadlineNanos(), ioHandler.getNextPollNanos());
+    long deadlineNanos = Math.min(timers.getNextDeadlineNanos(), ioHandler.getNextPollNanos());
     if (deadlineNanos == Long.MAX_VALUE) {
       return WAIT_FOREVER;
     }

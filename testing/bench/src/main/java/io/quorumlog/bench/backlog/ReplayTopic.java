@@ -87,7 +87,8 @@ public final class ReplayTopic {
 
   private void checkError(int partition, short errorCode) throws IOException {
     if (errorCode != Errors.NONE.code()) {
-      throw new IOException("%s-%d failed with %s".formatted(name, partition, Errors.forCode(errorCode)));
+      throw new IOException(
+          "%s-%d failed with %s".formatted(name, partition, Errors.forCode(errorCode)));
     }
   }
 
