@@ -41,10 +41,10 @@ public final class StorageSettings {
   public static final Setting<Integer> READ_THREADS =
       Setting.ofInt(
           "log.read.threads",
-          8,
+          32,
           1,
           256,
-          "The most threads that read records from disk, and so the most concurrent device reads. They start on demand.");
+          "The most threads that read records from disk, and so the most concurrent device reads. They start on demand, and a small JVM has fewer.");
   public static final Setting<Integer> CHECKPOINT_BYTES =
       Setting.ofInt(
           "log.checkpoint.bytes",

@@ -30,6 +30,9 @@ final class BacklogReads {
   /** Bounds the time for which one read occupies a thread. */
   private static final int MAX_READ_BYTES = 1 << 20;
 
+  /** The second response keeps the device busy while the client processes the current one. */
+  private static final int READ_AHEAD_RESPONSE_COUNT = 2;
+
   /** After this time a request that has records starts no further read. */
   private static final long MAX_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -170,11 +173,11 @@ final class BacklogReads {
         continue;
       }
       int maxBytes = Math.min(target.computeLimitBytes(), getMaxReadBytes());
-      long freeBytes = reservationBytes - claimedBytes;
-      if (2 * freeBytes < maxBytes) {
+      // After a shortened read, this consumer's reads would not match the cached ones of others.
+      if (maxBytes > reservationBytes - claimedBytes) {
         break;
       }
-      startRead(waitingTargets.remove(), (int) Math.min(maxBytes, freeBytes));
+      startRead(waitingTargets.remove(), maxBytes);
     }
     if (runningReadCount == 0) {
       readAhead();
@@ -184,7 +187,7 @@ final class BacklogReads {
 
   /** The next request gets the partitions that this one leaves out, and then the others again. */
   private void readAhead() {
-    long remainingBytes = claimedBytes;
+    long remainingBytes = READ_AHEAD_RESPONSE_COUNT * claimedBytes;
     for (boolean isServed : new boolean[] {false, true}) {
       for (Target target : targetsByKey.values()) {
         if (remainingBytes > 0

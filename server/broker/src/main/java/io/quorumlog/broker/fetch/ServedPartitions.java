@@ -26,33 +26,32 @@ final class ServedPartitions {
     }
   }
 
-  private record RankedPartition(SessionPartition partition, long responseNumber) {}
+  private record RankedPartition(SessionPartition partition, long resultNumber) {}
 
-  /** The last response with records of each partition, oldest first. */
-  private final LinkedHashMap<Key, Long> responseNumbers = new LinkedHashMap<>();
+  /** Numbers the last result with records of each partition, so that read-ahead knows the order. */
+  private final LinkedHashMap<Key, Long> resultNumbers = new LinkedHashMap<>();
 
-  private long responseCount;
+  private long resultCount;
 
   /** Orders the ready partitions by when the connection last got their records. */
   void sortReadyPartitions(FetchSession session, RequestContext context, RandomGenerator random) {
     List<RankedPartition> ranked = new ArrayList<>();
     for (SessionPartition partition : session.readyPartitions) {
-      long responseNumber = responseNumbers.getOrDefault(new Key(context, partition), 0L);
-      ranked.add(new RankedPartition(partition, responseNumber));
+      long resultNumber = resultNumbers.getOrDefault(new Key(context, partition), 0L);
+      ranked.add(new RankedPartition(partition, resultNumber));
     }
     Collections.shuffle(ranked, random);
-    ranked.sort(Comparator.comparingLong(RankedPartition::responseNumber));
+    ranked.sort(Comparator.comparingLong(RankedPartition::resultNumber));
     session.readyPartitions.clear();
     ranked.forEach(entry -> session.readyPartitions.add(entry.partition()));
   }
 
   void recordResponse(RequestContext context, List<PartitionResult> results) {
-    responseCount++;
     for (PartitionResult result : results) {
       if (result.records() != null) {
-        responseNumbers.putLast(new Key(context, result.partition()), responseCount);
-        if (responseNumbers.size() > MAX_ENTRY_COUNT) {
-          responseNumbers.pollFirstEntry();
+        resultNumbers.putLast(new Key(context, result.partition()), ++resultCount);
+        if (resultNumbers.size() > MAX_ENTRY_COUNT) {
+          resultNumbers.pollFirstEntry();
         }
       }
     }

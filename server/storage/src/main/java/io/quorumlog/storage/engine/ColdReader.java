@@ -53,6 +53,9 @@ final class ColdReader {
   /** Beyond this, a timestamp search reads its batches from the WAL's files when its turn comes. */
   private static final int MAX_SEARCH_COPY_BYTES = 1 << 20;
 
+  /** About three times a thread's buffers, which share their pool with checkpoints and pages. */
+  private static final int BUFFER_BYTES_PER_THREAD = 2_400_000;
+
   private final WriteAheadLog wal;
   private final EventLoop loop;
   private final ReaderPool pool;
@@ -78,7 +81,11 @@ final class ColdReader {
             budget.limitBytes(
                 MemoryBudget.Pool.BACKLOG_CACHE,
                 settings.get(StorageSettings.BACKLOG_CACHE_BYTES)));
-    int threadCount = settings.get(StorageSettings.READ_THREADS);
+    int threadCount =
+        Math.clamp(
+            budget.getLimitBytes(MemoryBudget.Pool.STORAGE_BUFFERS) / BUFFER_BYTES_PER_THREAD,
+            1,
+            settings.get(StorageSettings.READ_THREADS));
     int walBufferBytes = WalSector.getIoBufferBytes(settings);
     int fileCount = Math.ceilDiv(2 * OpenFiles.MAX_OPEN_FILES, Math.max(2, threadCount));
     this.pool =
