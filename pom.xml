@@ -26,6 +26,7 @@
     <module>server/storage</module>
     <module>server/replication</module>
     <module>server/coordinator</module>
+    <module>server/tier</module>
     <module>server/broker</module>
     <module>server/monitoring</module>
     <module>server/node</module>
@@ -48,6 +49,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <kafka.version>4.4.0</kafka.version>
+    <aws.version>2.59.7</aws.version>
     <prometheus.version>1.10.0</prometheus.version>
     <!-- Wire messages are records that carry primitive arrays, and the wire codec encodes enums by ordinal. -->
     <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
@@ -108,6 +110,11 @@
       <dependency>
         <groupId>io.quorumlog</groupId>
         <artifactId>quorumlog-coordinator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorumlog</groupId>
+        <artifactId>quorumlog-tier</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -43,14 +43,23 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.runtime.ObjectStore;
 import io.quorumlog.runtime.Service;
 import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.engine.WalLogStore;
+import io.quorumlog.tier.AbsentTier;
+import io.quorumlog.tier.ObjectStoreTier;
+import io.quorumlog.tier.StorageTier;
+import io.quorumlog.tier.TierEnvironment;
+import io.quorumlog.tier.TierMemory;
+import io.quorumlog.tier.TierSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,6 +96,7 @@ public final class BrokerNode implements Node {
               CoordinatorSettings.ALL,
               ReplicationSettings.ALL,
               StorageSettings.ALL,
+              TierSettings.ALL,
               SessionSettings.ALL,
               RaftSettings.ALL)
           .flatMap(List::stream)
@@ -109,7 +119,12 @@ public final class BrokerNode implements Node {
 
   private boolean stopped;
 
-  private BrokerNode(NodeRuntime runtime, Settings settings) {
+  private BrokerNode(
+      NodeRuntime runtime,
+      Settings settings,
+      @Nullable Function<EventLoop, ObjectStore> objectStoreFactory) {
+    TierMemory tierMemory =
+        objectStoreFactory == null ? null : TierMemory.reserveHeap(runtime, settings);
     brokerId = settings.get(NodeSettings.NODE_ID);
     shutdownHintNanos = settings.get(SHUTDOWN_HINT_PERIOD).toNanos();
     loop = runtime.createEventLoop("broker");
@@ -142,9 +157,16 @@ public final class BrokerNode implements Node {
         new QuorumSession(runtime, loop, settings, identity, history, metadata, observer);
     Replicas replicas = new ReplicaManager(runtime, loop, settings, store, metadata, session);
     loop.setInputSchedule(replicas::getNextInputNanos);
+    StorageTier tier =
+        objectStoreFactory == null || tierMemory == null
+            ? new AbsentTier(loop)
+            : new ObjectStoreTier(
+                new TierEnvironment(
+                    runtime, loop, settings, metadata, session, replicas, store, tierMemory),
+                objectStoreFactory.apply(loop));
     services =
         new BrokerServices(
-            runtime, loop, settings, metadata, session, replicas, store, new LoadMeter());
+            runtime, loop, settings, metadata, session, replicas, store, new LoadMeter(), tier);
 
     var producerIds = new ProducerIds(services);
     long metadataWaitNanos = settings.get(AdminSettings.METADATA_WAIT).toNanos();
@@ -177,6 +199,7 @@ public final class BrokerNode implements Node {
             session,
             replicas,
             security::enforcesAcls,
+            tier.isConfigured(),
             SETTINGS,
             new OperationsQueryHandler(services, observer)::handleRequest);
     bindings.addAll(adminApis.getApiBindings());
@@ -212,7 +235,13 @@ public final class BrokerNode implements Node {
    * @throws StartupException if the configuration, a port or the data directory is unusable
    */
   public static BrokerNode start(NodeRuntime runtime, Settings settings) {
-    return new BrokerNode(runtime, settings);
+    return new BrokerNode(runtime, settings, null);
+  }
+
+  /** Like {@link #start}, with a storage tier in the store that the factory opens for the loop. */
+  public static BrokerNode startWithTier(
+      NodeRuntime runtime, Settings settings, Function<EventLoop, ObjectStore> objectStoreFactory) {
+    return new BrokerNode(runtime, settings, objectStoreFactory);
   }
 
   public MetadataView getMetadataView() {
@@ -237,6 +266,10 @@ public final class BrokerNode implements Node {
 
   public LogStore getLogStore() {
     return services.store();
+  }
+
+  public StorageTier getTier() {
+    return services.tier();
   }
 
   public Replicas getReplicas() {

@@ -35,6 +35,7 @@ import io.quorumlog.simulated.SimulatedEventLoop;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.storage.LogStore;
+import io.quorumlog.tier.AbsentTier;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,7 +126,8 @@ final class BrokerFixture {
                     _ -> acceptingAppends && acceptingNewProducers,
                     "addSyncListener",
                     arguments -> syncListeners.add((Runnable) arguments[0]))),
-            loadMeter);
+            loadMeter,
+            new AbsentTier(loop));
     var _ =
         new ClientGate(
             services,

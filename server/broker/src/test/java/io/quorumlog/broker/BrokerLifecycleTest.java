@@ -25,6 +25,7 @@ import io.quorumlog.simulated.SimulatedEventLoop;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.storage.LogStore;
+import io.quorumlog.tier.AbsentTier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,8 @@ class BrokerLifecycleTest {
                 ControllerSession.class, Map.of("getBrokerEpoch", _ -> brokerEpoch)),
             StubProxies.createStub(Replicas.class, Map.of()),
             StubProxies.createStub(LogStore.class, Map.of()),
-            new LoadMeter());
+            new LoadMeter(),
+            new AbsentTier(loop));
     ClientGate gate =
         new ClientGate(
             services,

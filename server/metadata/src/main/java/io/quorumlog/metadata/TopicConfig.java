@@ -31,7 +31,8 @@ public record TopicConfig(
     long segmentMillis,
     int segmentBytes,
     ThrottledReplicas throttledLeaders,
-    ThrottledReplicas throttledFollowers) {
+    ThrottledReplicas throttledFollowers,
+    RemoteStorageConfig remote) {
   /**
    * Returns the ISR size below which the high watermark of {@code partition} stops. Replicas that
    * are being added do not raise it.

@@ -24,7 +24,8 @@ public final class TopicConfigCatalog {
   private static final int MAX_INT = Integer.MAX_VALUE;
   private static final String SHARED_SEGMENTS = "segments are shared by all partitions of a broker";
   private static final String ALWAYS_SYNCED = "every write is synced before it is acknowledged";
-  private static final String NO_TIERED_STORAGE = "there is no tiered storage";
+  private static final String FIXED_UPLOAD_RULE =
+      "segment.bytes, segment.ms and local.retention.ms decide when records are uploaded";
 
   public static final TopicConfigKey<Integer> MIN_IN_SYNC_REPLICAS =
       defineInt(
@@ -112,14 +113,14 @@ public final class TopicConfigCatalog {
           "segment.ms",
           Duration.ofDays(7).toMillis(),
           1,
-          "The age up to which compaction leaves the newest records, unless max.compaction.lag.ms forces it. It has no effect on retention.");
+          "The age up to which compaction leaves the newest records, unless max.compaction.lag.ms forces it. It has no effect on retention. In a tiered topic, the longest wait for a full object.");
   private static final TopicConfigKey<Integer> SEGMENT_BYTES =
       defineInt(
           "segment.bytes",
           1 << 30,
           14,
           MAX_INT,
-          "The most bytes of a partition that segment.ms leaves uncompacted. A broker that is short of disk space leaves fewer.");
+          "The most bytes of a partition that segment.ms leaves uncompacted. A broker that is short of disk space leaves fewer. In a tiered topic, a limit on the size of an object.");
   private static final TopicConfigKey<Double> MIN_DIRTY_RATIO =
       new TopicConfigKey<>(
           ValueType.DOUBLE,
@@ -156,6 +157,31 @@ public final class TopicConfigCatalog {
           List.of("inferred", "automatic", "manual"),
           "Whether the balancer may move the topic: always (automatic), never (manual), or until an operator has chosen replicas for it at its creation or in a reassignment (inferred).");
 
+  public static final TopicConfigKey<Boolean> REMOTE_STORAGE_ENABLED =
+      defineBoolean(
+          "remote.storage.enable",
+          "Whether leaders copy the records to the brokers' object store. A compacted topic cannot have it.");
+  private static final TopicConfigKey<Boolean> REMOTE_COPY_DISABLED =
+      defineBoolean(
+          "remote.log.copy.disable",
+          "Stops uploads and local retention. The remote records stay readable until they expire.");
+  private static final TopicConfigKey<Boolean> REMOTE_DELETE_ON_DISABLE =
+      defineBoolean(
+          "remote.log.delete.on.disable",
+          "Must be true to turn remote.storage.enable off, which deletes the records that are only in the object store.");
+  private static final TopicConfigKey<Long> LOCAL_RETENTION_MILLIS =
+      defineLong(
+          "local.retention.ms",
+          -2,
+          -2,
+          "The age after which uploaded records leave the brokers' disks. -2 means retention.ms.");
+  private static final TopicConfigKey<Long> LOCAL_RETENTION_BYTES =
+      defineLong(
+          "local.retention.bytes",
+          -2,
+          -2,
+          "The local size of a partition above which uploaded records leave the brokers' disks. -2 means retention.bytes.");
+
   private static final SortedMap<String, TopicConfigKey<?>> KEYS =
       indexKeys(
           MIN_IN_SYNC_REPLICAS,
@@ -167,13 +193,13 @@ public final class TopicConfigCatalog {
           defineDisabledFeature(
               "unclean.leader.election.enable",
               "a replica that may lack acknowledged records is elected only on an operator's instruction"),
-          defineDisabledFeature("remote.storage.enable", NO_TIERED_STORAGE),
-          defineBoolean("remote.log.copy.disable", describeIgnored(NO_TIERED_STORAGE)),
-          defineBoolean("remote.log.delete.on.disable", describeIgnored(NO_TIERED_STORAGE)),
-          defineLong("remote.copy.lag.ms", 0, -1, describeIgnored(NO_TIERED_STORAGE)),
-          defineLong("remote.copy.lag.bytes", -1, -1, describeIgnored(NO_TIERED_STORAGE)),
-          defineLong("local.retention.ms", -2, -2, describeIgnored(NO_TIERED_STORAGE)),
-          defineLong("local.retention.bytes", -2, -2, describeIgnored(NO_TIERED_STORAGE)),
+          REMOTE_STORAGE_ENABLED,
+          REMOTE_COPY_DISABLED,
+          REMOTE_DELETE_ON_DISABLE,
+          defineLong("remote.copy.lag.ms", 0, -1, describeIgnored(FIXED_UPLOAD_RULE)),
+          defineLong("remote.copy.lag.bytes", -1, -1, describeIgnored(FIXED_UPLOAD_RULE)),
+          LOCAL_RETENTION_MILLIS,
+          LOCAL_RETENTION_BYTES,
           SEGMENT_BYTES,
           SEGMENT_MILLIS,
           defineLong("segment.jitter.ms", 0, 0, describeIgnored(SHARED_SEGMENTS)),
@@ -260,6 +286,7 @@ public final class TopicConfigCatalog {
       ThrottledReplicas previousLeaders,
       ThrottledReplicas previousFollowers) {
     List<String> cleanupPolicies = CLEANUP_POLICY.parseValue(values);
+    RemoteStorageConfig remote = parseRemoteStorage(values);
     return new TopicConfig(
         overrides,
         MIN_IN_SYNC_REPLICAS.parseValue(values),
@@ -269,7 +296,8 @@ public final class TopicConfigCatalog {
         MAX_TIMESTAMP_AGE_MILLIS.parseValue(values),
         MAX_TIMESTAMP_LEAD_MILLIS.parseValue(values),
         cleanupPolicies.contains("delete"),
-        cleanupPolicies.contains("compact"),
+        // A tiered topic can get that policy only from a later cluster-wide default.
+        cleanupPolicies.contains("compact") && !remote.isEnabled(),
         RETENTION_MILLIS.parseValue(values),
         Math.max(-1, RETENTION_BYTES.parseValue(values)),
         TOMBSTONE_RETENTION_MILLIS.parseValue(values),
@@ -279,7 +307,19 @@ public final class TopicConfigCatalog {
         SEGMENT_MILLIS.parseValue(values),
         SEGMENT_BYTES.parseValue(values),
         previousLeaders.withReplicas(THROTTLED_LEADERS.parseValue(values)),
-        previousFollowers.withReplicas(THROTTLED_FOLLOWERS.parseValue(values)));
+        previousFollowers.withReplicas(THROTTLED_FOLLOWERS.parseValue(values)),
+        remote);
+  }
+
+  private static RemoteStorageConfig parseRemoteStorage(Map<String, String> values) {
+    var remote =
+        new RemoteStorageConfig(
+            REMOTE_STORAGE_ENABLED.parseValue(values),
+            REMOTE_COPY_DISABLED.parseValue(values),
+            REMOTE_DELETE_ON_DISABLE.parseValue(values),
+            LOCAL_RETENTION_MILLIS.parseValue(values),
+            LOCAL_RETENTION_BYTES.parseValue(values));
+    return remote.equals(RemoteStorageConfig.DEFAULT) ? RemoteStorageConfig.DEFAULT : remote;
   }
 
   private static @Nullable TopicCompression parseCompression(Map<String, String> values) {

@@ -8,6 +8,9 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.monitoring.MonitoringSettings;
 import io.quorumlog.node.logging.LogbackLevels;
+import io.quorumlog.node.s3.S3Config;
+import io.quorumlog.node.s3.S3ObjectStore;
+import io.quorumlog.node.s3.S3Settings;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.List;
@@ -23,6 +26,7 @@ public enum NodeRole {
   public List<Setting<?>> getSettings() {
     return Stream.<List<Setting<?>>>of(
             this == BROKER ? BrokerNode.SETTINGS : ControllerNode.SETTINGS,
+            this == BROKER ? S3Settings.ALL : List.of(),
             MonitoringSettings.ALL,
             List.of(LogbackLevels.LEVELS))
         .flatMap(List::stream)
@@ -48,7 +52,10 @@ public enum NodeRole {
 
   Node startNode(NodeRuntime runtime, Settings settings) {
     if (this == BROKER) {
-      return BrokerNode.start(runtime, settings);
+      S3Config store = S3Config.parseSettings(settings, System.getenv());
+      return store == null
+          ? BrokerNode.start(runtime, settings)
+          : BrokerNode.startWithTier(runtime, settings, loop -> S3ObjectStore.open(loop, store));
     }
     MetaPropertiesFile.writeFile(runtime.getDisk(), settings.get(NodeSettings.NODE_ID));
     return ControllerNode.start(runtime, settings);

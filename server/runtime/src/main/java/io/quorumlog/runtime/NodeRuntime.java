@@ -27,6 +27,9 @@ public interface NodeRuntime {
   /** Charges the heap of this node's {@code replicaCount} replicas to the memory budget. */
   default void setReplicaCount(int replicaCount) {}
 
+  /** Takes the heap of an optional feature out of the memory budget. Call it during start-up. */
+  default void reserveHeap(long sizeBytes) {}
+
   /** Charges the estimated peak heap of the cluster's metadata to the memory budget. */
   default void setMetadataBytes(long metadataBytes) {}
 

@@ -17,7 +17,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Client operations that run the simulation until they have ended. */
@@ -93,6 +95,15 @@ final class BlockingClient {
     return IntStream.range(0, partitionCount)
         .mapToObj(index -> new TopicPartition(topic.name(), index))
         .toList();
+  }
+
+  /** Sets one key through the topic's first leader, with retries. */
+  void setTopicConfig(String topicName, String key, String value) {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
+    this.<IncrementalAlterConfigsResponseData>retryOnLeader(
+        new TopicPartition(topicName, 0),
+        (leaderId, callback) ->
+            new AdminRequests(client, leaderId).changeConfig(topic, key, value, callback));
   }
 
   private <T> T retryOnLeader(

@@ -4,6 +4,7 @@ import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.simulated.SimulatedObjectStore;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.check.History;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,7 @@ public final class ClusterBuilder {
   private int initialBrokerCount = Integer.MAX_VALUE;
   private int rackCount;
   private int brokersPerHost = 1;
+  private @Nullable SimulatedObjectStore objectStore;
   private int brokerNodeCount = Integer.MAX_VALUE;
 
   ClusterBuilder() {}
@@ -107,6 +110,12 @@ public final class ClusterBuilder {
     return this;
   }
 
+  /** Gives every broker a storage tier. The store must belong to the simulator of the build. */
+  public ClusterBuilder objectStore(SimulatedObjectStore objectStore) {
+    this.objectStore = objectStore;
+    return this;
+  }
+
   /** Sets a configuration key on every node. */
   public ClusterBuilder setting(String key, Object value) {
     settings.put(key, value.toString());
@@ -133,6 +142,7 @@ public final class ClusterBuilder {
                     BrokerIds.deriveBrokerId(1 + index % brokerNodeCount, index / brokerNodeCount))
             .mapToObj(brokerId -> createBroker(simulator, history, brokerId))
             .toList();
+    brokers.forEach(broker -> broker.setObjectStore(objectStore));
     Topology topology = Topology.create(controllers, brokers, rackCount, brokersPerHost);
     var cluster = new SimulatedCluster(simulator, history, controllers, brokers, topology);
     controllers.forEach(ClusterNode::start);

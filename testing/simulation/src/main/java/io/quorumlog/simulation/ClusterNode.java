@@ -14,7 +14,9 @@ import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.NodeIdentity;
+import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.SimulatedObjectStore;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.check.DurableMetadataLog;
 import io.quorumlog.simulation.check.History;
@@ -38,6 +40,7 @@ public final class ClusterNode {
   private final MetadataLogParser logParser = new MetadataLogParser();
   private Settings settings;
   private @Nullable Node node;
+  private @Nullable SimulatedObjectStore objectStore;
   private OptionalInt activeEpoch = OptionalInt.empty();
 
   ClusterNode(
@@ -90,9 +93,24 @@ public final class ClusterNode {
         machine.start(
             runtime ->
                 role == NodeIdentity.Role.BROKER
-                    ? BrokerNode.start(runtime, settings)
+                    ? startBroker(runtime)
                     : ControllerNode.start(runtime, settings));
     getMetadataView().addListener(this::recordDelta);
+  }
+
+  private BrokerNode startBroker(NodeRuntime runtime) {
+    return objectStore == null
+        ? BrokerNode.start(runtime, settings)
+        : BrokerNode.startWithTier(runtime, settings, objectStore::connectClient);
+  }
+
+  /** Gives the next broker process a storage tier, or none. */
+  public void setObjectStore(@Nullable SimulatedObjectStore objectStore) {
+    this.objectStore = objectStore;
+  }
+
+  public @Nullable SimulatedObjectStore findObjectStore() {
+    return objectStore;
   }
 
   /** Begins a controlled shutdown, at the end of which the process exits. */
@@ -188,6 +206,7 @@ public final class ClusterNode {
     copy.setSetting(
         "advertised.listeners",
         "PLAINTEXT://%1$s:9092,INTERNAL://%1$s:9192".formatted(advertisedHost));
+    copy.setObjectStore(objectStore);
     copy.start();
     return copy;
   }

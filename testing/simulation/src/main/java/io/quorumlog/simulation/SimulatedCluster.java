@@ -265,6 +265,11 @@ public final class SimulatedCluster {
     return client.createTopic(topic);
   }
 
+  /** See {@link BlockingClient#setTopicConfig}. */
+  public void setTopicConfig(String topicName, String key, Object value) {
+    client.setTopicConfig(topicName, key, value.toString());
+  }
+
   /** See {@link BlockingClient#produceRecord}. */
   public Outcome<Long> produceRecord(
       int brokerId, TopicPartition partition, String value, Acks acks) {

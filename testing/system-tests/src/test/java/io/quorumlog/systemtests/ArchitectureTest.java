@@ -84,9 +84,10 @@ class ArchitectureTest {
     "controller, common runtime raft metadata controllerclient protocol",
     "replication, common runtime metadata controllerclient storage",
     "coordinator, common runtime metadata storage replication protocol",
-    "broker, common runtime raft metadata controllerclient storage replication protocol coordinator",
-    "monitoring, common runtime raft metadata controllerclient storage replication protocol coordinator broker controller",
-    "node, common runtime metadata broker controller monitoring",
+    "tier, common runtime metadata controllerclient storage replication",
+    "broker, common runtime raft metadata controllerclient storage replication protocol coordinator tier",
+    "monitoring, common runtime raft metadata controllerclient storage replication protocol coordinator tier broker controller",
+    "node, common runtime metadata tier broker controller monitoring",
     "harness, ''"
   })
   void dependsOnlyOnAllowedModules(String module, String allowedModules) {

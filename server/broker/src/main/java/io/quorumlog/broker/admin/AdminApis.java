@@ -54,6 +54,7 @@ public final class AdminApis {
       ControllerSession session,
       Replicas replicas,
       BooleanSupplier enforcesAcls,
+      boolean hasObjectStore,
       List<Setting<?>> brokerSettings,
       BiPredicate<DescribeConfigsRequestData, RequestContext> queryHandler) {
     int brokerId = settings.get(NodeSettings.NODE_ID);
@@ -63,7 +64,8 @@ public final class AdminApis {
     var metadata =
         new MetadataHandler(runtime, settings, view, controller, directory, worker, loop);
 
-    var creation = new CreateTopicsHandler(view, controller, worker, loop.getRandom());
+    var storeCheck = new ObjectStoreCheck(brokerId, hasObjectStore);
+    var creation = new CreateTopicsHandler(view, controller, worker, loop.getRandom(), storeCheck);
     var growth = new CreatePartitionsHandler(controller, worker);
     var elections = new ElectionHandler(view, controller, worker);
     var reassignments = new ReassignmentHandler(view, controller, worker);
@@ -71,7 +73,7 @@ public final class AdminApis {
     var loggers = new BrokerLoggers(brokerId, runtime.findLogLevels());
     var descriptions =
         new DescribeConfigsHandler(settings, brokerSettings, loggers, view, controller, worker);
-    var alterations = new AlterConfigsHandler(controller, loggers, worker);
+    var alterations = new AlterConfigsHandler(controller, loggers, worker, storeCheck);
     var cluster = new DescribeClusterHandler(view, controller, directory);
     var quorum = new DescribeQuorumHandler(settings, session);
     features = new FeatureHandler(settings, view, session);

@@ -29,11 +29,17 @@ final class AlterConfigsHandler {
   private final AdminForwarder controller;
   private final BrokerLoggers loggers;
   private final ResponseWorker worker;
+  private final ObjectStoreCheck storeCheck;
 
   private record Resource(
       byte typeId, String name, boolean replacesAll, List<ConfigChange> changes) {}
 
-  AlterConfigsHandler(AdminForwarder controller, BrokerLoggers loggers, ResponseWorker worker) {
+  AlterConfigsHandler(
+      AdminForwarder controller,
+      BrokerLoggers loggers,
+      ResponseWorker worker,
+      ObjectStoreCheck storeCheck) {
+    this.storeCheck = storeCheck;
     this.worker = worker;
     this.loggers = loggers;
     this.controller = controller;
@@ -140,6 +146,7 @@ final class AlterConfigsHandler {
   private ResourceConfiguration convertResource(Resource resource) {
     ConfigResource.Type resourceType = ConfigResource.Type.forId(resource.typeId);
     if (resourceType == ConfigResource.Type.TOPIC) {
+      storeCheck.checkChanges(resource.changes);
       return new TopicConfiguration(
           controller.getTopic(resource.name).getId(), resource.replacesAll, resource.changes);
     }

@@ -36,9 +36,15 @@ final class CreateTopicsHandler {
   private final AdminForwarder controller;
   private final ResponseWorker worker;
   private final RandomGenerator random;
+  private final ObjectStoreCheck storeCheck;
 
   CreateTopicsHandler(
-      MetadataView view, AdminForwarder controller, ResponseWorker worker, RandomGenerator random) {
+      MetadataView view,
+      AdminForwarder controller,
+      ResponseWorker worker,
+      RandomGenerator random,
+      ObjectStoreCheck storeCheck) {
+    this.storeCheck = storeCheck;
     this.view = view;
     this.worker = worker;
     this.controller = controller;
@@ -116,6 +122,7 @@ final class CreateTopicsHandler {
         topic.configs().stream()
             .map(config -> new ConfigChange(config.name(), OpType.SET.id(), config.value()))
             .toList();
+    storeCheck.checkChanges(configs);
     return new TopicCreation(
         Uuids.createRandomUuid(random).getMostSignificantBits(),
         topic.name(),

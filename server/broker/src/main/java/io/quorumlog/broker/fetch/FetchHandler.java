@@ -58,7 +58,8 @@ public final class FetchHandler {
                 loop,
                 services.replicas(),
                 services.settings().get(RequestSettings.MAX_FETCH_INTERVAL).toNanos()),
-            services.loadMeter());
+            services.loadMeter(),
+            services.tier());
   }
 
   public ApiBinding<FetchRequestData> getApiBinding() {

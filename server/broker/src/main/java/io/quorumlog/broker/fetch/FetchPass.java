@@ -12,6 +12,7 @@ import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
+import io.quorumlog.tier.StorageTier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ final class FetchPass {
   private final FetchSession session;
   private final LeaderLookup leaders;
   private final RackRouting routing;
+  private final StorageTier tier;
   private final RequestContext context;
   private final Access access;
 
@@ -73,6 +75,7 @@ final class FetchPass {
     this.context = context;
     this.access = context.getAccess();
     this.routing = shared.routing();
+    this.tier = shared.tier();
     this.isLocalRack = routing.isLocalRack(session.clientRack);
     this.fetch = fetch;
     this.session = session;
@@ -314,7 +317,10 @@ final class FetchPass {
    */
   private boolean checkPosition(SessionPartition partition, Replica replica) {
     ReadableLog log = replica.getLog();
-    boolean isDeleted = partition.fetchOffset < log.getStartOffset();
+    // Only the leader reads the object store.
+    boolean isDeleted =
+        partition.fetchOffset
+            < (isFollower(replica) ? log.getStartOffset() : log.getEarliestOffset());
     EpochEnd divergingEpoch = findDivergingEpoch(partition, replica);
     if (!isDeleted && divergingEpoch == null && partition.fetchOffset <= log.getEndOffset()) {
       return true;
@@ -363,6 +369,9 @@ final class FetchPass {
       return true;
     }
     long endOffset = partition.getVisibleEndOffset(log);
+    if (partition.fetchOffset < log.getStartOffset()) {
+      return readRemoteRecords(partition, replica, limitBytes);
+    }
     BacklogReads.Target backlogRead =
         fetch.hasStartedBacklogReads()
             ? fetch.getLookups().findBacklogRead(partition, replica)
@@ -402,6 +411,29 @@ final class FetchPass {
     recordBytes += records.getSizeBytes();
     inlineBytes +=
         backlogRead == null ? records.getSizeBytes() - records.estimateSharedCacheBytes() : 0;
+    results.add(PartitionResult.ofRecords(partition, log, records));
+    return false;
+  }
+
+  /** Like {@link #readRecords}. The response does not wait for the store, which may be down. */
+  private boolean readRemoteRecords(SessionPartition partition, Replica leader, int limitBytes) {
+    ReadableLog log = leader.getLog();
+    LogSlice records =
+        tier.readRecords(
+            leader,
+            partition.fetchOffset,
+            partition.getVisibleEndOffset(log),
+            limitBytes,
+            partition.createWakeUpTask());
+    if (records == null) {
+      return true;
+    }
+    urgent = true;
+    if (recordBytes > 0 && records.getSizeBytes() > limitBytes) {
+      hasOmittedPartitions = true;
+      return true;
+    }
+    recordBytes += records.getSizeBytes();
     results.add(PartitionResult.ofRecords(partition, log, records));
     return false;
   }

@@ -8,6 +8,7 @@ import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
+import io.quorumlog.tier.StorageTier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ final class PendingFetch extends Deadlines.Entry {
       Deadlines deadlines,
       DiskReadBudget diskReadBudget,
       FetchScheduler scheduler,
-      LoadMeter loadMeter) {}
+      LoadMeter loadMeter,
+      StorageTier tier) {}
 
   /** A pass over more ready partitions runs in slices. */
   private static final int MAX_INLINE_PARTITION_COUNT = 3 * SliceScheduler.UNITS_PER_SLICE;

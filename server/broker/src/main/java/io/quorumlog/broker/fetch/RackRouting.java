@@ -75,6 +75,7 @@ final class RackRouting {
       RequestContext context, String clientRack, SessionPartition partition, Replica leader) {
     if (clientRack.isEmpty()
         || clientRack.equals(rack)
+        || partition.fetchOffset < leader.getLog().getStartOffset()
         || partition.fetchOffset > leader.getLog().getHighWatermark()
         || checkBackoff(context, partition)) {
       return Replica.NO_BROKER;

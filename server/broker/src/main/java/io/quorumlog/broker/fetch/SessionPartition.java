@@ -8,6 +8,7 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.tier.RemoteRecords;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.acl.AclOperation;
@@ -130,9 +131,27 @@ final class SessionPartition implements Replica.Listener {
 
   /** Returns the transactions whose batches in {@code records} the consumer must skip. */
   List<AbortedTransaction> listAbortedTransactions(ReadableLog log, @Nullable LogSlice records) {
-    return session.readsCommitted && records != null
-        ? log.listAbortedTransactions(fetchOffset, records.getEndOffset())
-        : List.of();
+    if (!session.readsCommitted || records == null) {
+      return List.of();
+    }
+    return records instanceof RemoteRecords remote
+        ? remote.listAbortedTransactions()
+        : log.listAbortedTransactions(fetchOffset, records.getEndOffset());
+  }
+
+  /** Returns a task that has the partition examined again. All results are equal. */
+  Runnable createWakeUpTask() {
+    return new WakeUpTask(this);
+  }
+
+  private record WakeUpTask(SessionPartition partition) implements Runnable {
+    @Override
+    public void run() {
+      // A partition with unread records has stayed in the ready queue.
+      if (partition.session.pendingFetch != null) {
+        partition.session.pendingFetch.wakeUp();
+      }
+    }
   }
 
   boolean hasUnreportedOffsets(ReadableLog log) {

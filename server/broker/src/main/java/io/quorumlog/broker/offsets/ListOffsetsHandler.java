@@ -4,6 +4,7 @@ import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.common.Timing;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
@@ -11,6 +12,7 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
+import io.quorumlog.tier.StorageTier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.acl.AclOperation;
@@ -32,6 +34,8 @@ public final class ListOffsetsHandler {
   private static final long EARLIEST_TIMESTAMP = -2;
   private static final long MAX_TIMESTAMP = -3;
   private static final long EARLIEST_LOCAL_TIMESTAMP = -4;
+  private static final long LATEST_TIERED_TIMESTAMP = -5;
+  private static final long EARLIEST_PENDING_UPLOAD_TIMESTAMP = -6;
   private static final int FIRST_LEADER_EPOCH_VERSION = 4;
   private static final int FIRST_OFFSET_NOT_AVAILABLE_VERSION = 5;
 
@@ -42,17 +46,21 @@ public final class ListOffsetsHandler {
   private final LeaderLookup leaders;
   private final Deadlines deadlines;
   private final ResponseWorker worker;
+  private final StorageTier tier;
   private int runningSearchCount;
 
   public ListOffsetsHandler(BrokerServices services, ResponseWorker worker) {
     this.worker = worker;
     loop = services.loop();
+    tier = services.tier();
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
   }
 
   public ApiBinding<ListOffsetsRequestData> getApiBinding() {
-    return ApiBinding.of(ListOffsetsRequestData.class, 1, 8, this::handleListOffsets);
+    // The later versions add only what concerns tiered storage.
+    return ApiBinding.of(
+        ListOffsetsRequestData.class, 1, tier.isConfigured() ? 11 : 8, this::handleListOffsets);
   }
 
   private void handleListOffsets(ListOffsetsRequestData request, RequestContext context) {
@@ -102,8 +110,16 @@ public final class ListOffsetsHandler {
           leader,
           answer::reportError,
           () ->
-              answer.reportOffset(
-                  log.getStartOffset(), -1, log.findEpochOfOffset(log.getStartOffset())));
+              answer.reportPosition(
+                  log,
+                  timestamp == EARLIEST_TIMESTAMP
+                      ? log.getEarliestOffset()
+                      : log.getStartOffset()));
+    } else if (tier.isConfigured()
+        && (timestamp == LATEST_TIERED_TIMESTAMP
+            || timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP)) {
+      tasks.runIfLeading(
+          leader, answer::reportError, () -> findUploadBoundary(leader, timestamp, answer));
     } else if (timestamp < MAX_TIMESTAMP) {
       answer.reportError(Errors.UNSUPPORTED_VERSION);
     } else {
@@ -123,13 +139,37 @@ public final class ListOffsetsHandler {
                   -1,
                   leader.getLeaderEpoch());
             } else {
-              searchLog(log, timestamp, readsCommitted, answer);
+              searchLog(leader, timestamp, readsCommitted, answer);
             }
           });
     }
   }
 
-  private void searchLog(ReadableLog log, long timestamp, boolean readsCommitted, Answer answer) {
+  /**
+   * Reports the last uploaded offset or the one after it, and -1 for a topic that is not tiered.
+   */
+  private void findUploadBoundary(Replica leader, long timestamp, Answer answer) {
+    TopicImage topic = leaders.getImage().getTopic(leader.getPartitionId().topicId());
+    ReadableLog log = leader.getLog();
+    if (topic == null || !topic.getConfig().remote().isEnabled()) {
+      answer.reportPosition(log, -1);
+      return;
+    }
+    tier.findUploadOffset(
+        leader,
+        result ->
+            result.ifPresentOrElse(
+                offset ->
+                    answer.reportPosition(
+                        log,
+                        timestamp == EARLIEST_PENDING_UPLOAD_TIMESTAMP
+                            ? offset
+                            : offset > log.getEarliestOffset() ? offset - 1 : -1),
+                () -> answer.reportError(Errors.OFFSET_NOT_AVAILABLE)));
+  }
+
+  private void searchLog(Replica leader, long timestamp, boolean readsCommitted, Answer answer) {
+    ReadableLog log = leader.getLog();
     if (runningSearchCount >= MAX_RUNNING_SEARCH_COUNT) {
       answer.reportError(Errors.OFFSET_NOT_AVAILABLE);
       return;
@@ -149,9 +189,9 @@ public final class ListOffsetsHandler {
           }
         };
     if (timestamp == MAX_TIMESTAMP) {
-      log.findMaxTimestamp(callback);
+      tier.findMaxTimestamp(leader, callback);
     } else {
-      log.findOffsetByTimestamp(timestamp, callback);
+      tier.findOffsetByTimestamp(leader, timestamp, callback);
     }
   }
 
@@ -164,6 +204,10 @@ public final class ListOffsetsHandler {
         result.setLeaderEpoch(leaderEpoch);
       }
       onComplete.accept(Errors.NONE);
+    }
+
+    void reportPosition(ReadableLog log, long offset) {
+      reportOffset(offset, -1, log.findEpochOfOffset(offset));
     }
 
     void reportError(Errors error) {

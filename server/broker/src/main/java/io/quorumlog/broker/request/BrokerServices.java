@@ -8,6 +8,7 @@ import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.storage.LogStore;
+import io.quorumlog.tier.StorageTier;
 
 /** The parts of a broker on which request handlers depend. */
 public record BrokerServices(
@@ -18,4 +19,5 @@ public record BrokerServices(
     ControllerSession session,
     Replicas replicas,
     LogStore store,
-    LoadMeter loadMeter) {}
+    LoadMeter loadMeter,
+    StorageTier tier) {}

@@ -101,6 +101,7 @@ final class AdminApisFixture {
                 createSession(),
                 replicas,
                 () -> SecuritySettings.enforcesAcls(settings),
+                /* hasObjectStore= */ false,
                 List.of(NodeSettings.NODE_ID, AdminSettings.AUTO_CREATE_TOPICS),
                 (_, _) -> false)
             .getApiBindings();

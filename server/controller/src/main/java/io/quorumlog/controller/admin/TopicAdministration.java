@@ -259,10 +259,7 @@ public final class TopicAdministration implements AdminOperations {
       ClusterImage image, ResourceConfiguration resource) {
     return switch (resource) {
       case TopicConfiguration topic ->
-          TopicConfigChanges.planChanges(
-              TopicDefaults.extractFrom(image.getBrokerConfigs()),
-              getTopic(image, topic.topicId()),
-              topic);
+          TopicConfigChanges.planChanges(image, getTopic(image, topic.topicId()), topic);
       case BrokerConfiguration broker ->
           StopConfirmations.isConfirmation(broker)
               ? StopConfirmations.planConfirmation(image, broker)
@@ -319,6 +316,7 @@ public final class TopicAdministration implements AdminOperations {
     Map<String, String> overrides =
         TopicConfigChanges.applyChanges(
             TopicDefaults.extractFrom(image.getBrokerConfigs()), Map.of(), creation.configs());
+    RemoteStorageRules.checkOverrides(image, /* wasEnabled= */ false, overrides);
     var hints =
         new PlacementHints(
             creation.name(),

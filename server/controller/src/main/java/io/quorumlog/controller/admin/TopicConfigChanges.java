@@ -1,5 +1,6 @@
 package io.quorumlog.controller.admin;
 
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.SetTopicConfig;
 import io.quorumlog.metadata.TopicConfigCatalog;
@@ -24,7 +25,8 @@ final class TopicConfigChanges {
 
   /** Returns no records if the overrides stay the same. */
   static List<MetadataRecord> planChanges(
-      TopicDefaults defaults, TopicImage topic, TopicConfiguration request) {
+      ClusterImage image, TopicImage topic, TopicConfiguration request) {
+    TopicDefaults defaults = TopicDefaults.extractFrom(image.getBrokerConfigs());
     Map<String, String> previous = topic.getConfig().overrides();
     Map<String, String> next =
         applyChanges(
@@ -37,6 +39,7 @@ final class TopicConfigChanges {
     if (!removeThrottles(next).equals(removeThrottles(previous))) {
       OffsetsTopic.checkUnprotected(topic, "another configuration could lose committed offsets");
     }
+    RemoteStorageRules.checkOverrides(image, topic.getConfig().remote().isEnabled(), next);
     return List.of(new SetTopicConfig(topic.getId(), next));
   }
 

@@ -9,11 +9,13 @@ import io.quorumlog.coordinator.transaction.TransactionStatistics;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.monitoring.http.LoopReader;
+import io.quorumlog.tier.TierStatistics;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** A broker's metrics. None has a label per topic, partition, group or client. */
 public final class BrokerMetrics {
@@ -24,7 +26,8 @@ public final class BrokerMetrics {
       boolean isDiskNearlyFull,
       long walPosition,
       CatchUpProgress catchUp,
-      TransactionStatistics transactions) {}
+      TransactionStatistics transactions,
+      @Nullable TierStatistics tier) {}
 
   private BrokerMetrics() {}
 
@@ -41,7 +44,11 @@ public final class BrokerMetrics {
                     broker.getLogStore().isDiskNearlyFull(),
                     broker.getLogStore().getSyncedPosition(),
                     broker.getReplicas().getCatchUpProgress(),
-                    broker.getCoordinator().collectTransactionStatistics()));
+                    broker.getCoordinator().collectTransactionStatistics(),
+                    broker.getTier().collectStatistics()));
+    if (state.tier() != null) {
+      TierMetrics.addMetrics(metrics, state.tier());
+    }
     metrics.addGauge(
         "metadata_offset", ControllerMetrics.METADATA_OFFSET_HELP, state.image().getEndOffset());
     metrics.addGauge("broker_connections", "Open client connections.", state.connectionCount());

@@ -1,6 +1,7 @@
 package io.quorumlog.replication.manager;
 
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.RemoteStorageConfig;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.storage.RetentionSource;
@@ -20,6 +21,11 @@ record ImageRetentionSource(ClusterImage image) implements RetentionSource {
     boolean isSizeLimited =
         topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)
             || (config.deletionEnabled() && config.retentionBytes() >= 0);
+    RemoteStorageConfig remote = config.remote();
+    // Whole objects leave the disk, so the lifetime of their records depends on the traffic too.
+    isSizeLimited |=
+        remote.isOffloading()
+            && (remote.localRetentionMillis() >= 0 || remote.localRetentionBytes() >= 0);
     return new Retention(
         config.deletionEnabled() ? config.retentionMillis() : -1,
         isSizeLimited,

@@ -56,7 +56,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
           - Duration.ofDays(1).toNanos()
           - LocalTime.now(ZoneOffset.UTC).toNanoOfDay();
 
-  private final MemoryBudget totalMemoryBudget =
+  private volatile MemoryBudget totalMemoryBudget =
       new MemoryBudget(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
   private volatile MemoryBudget memoryBudget = totalMemoryBudget;
   private volatile int featureLevel = FeatureLevels.MIN_SUPPORTED;
@@ -207,6 +207,13 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public MemoryBudget getMemoryBudget() {
     return memoryBudget;
+  }
+
+  @Override
+  public void reserveHeap(long sizeBytes) {
+    MemoryBudget total = totalMemoryBudget;
+    totalMemoryBudget = new MemoryBudget(total.heapBytes() - sizeBytes, total.directBytes());
+    setReplicaCount(replicaCount);
   }
 
   @Override

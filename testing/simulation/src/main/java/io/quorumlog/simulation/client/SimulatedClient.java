@@ -227,7 +227,7 @@ public final class SimulatedClient {
         });
   }
 
-  private void listOffset(
+  public void listOffset(
       int brokerId, TopicPartition partition, long timestamp, Consumer<Outcome<Long>> callback) {
     var request =
         new ListOffsetsRequestData()
@@ -244,7 +244,7 @@ public final class SimulatedClient {
     exchangeMessages(
         brokerId,
         request,
-        7,
+        timestamp < ListOffsetsRequest.MAX_TIMESTAMP ? 11 : 7,
         ListOffsetsResponseData.class,
         callback,
         response -> {
@@ -376,7 +376,7 @@ public final class SimulatedClient {
         });
   }
 
-  long getWallClockMillis() {
+  public long getWallClockMillis() {
     return loop.getWallClockMillis();
   }
 

@@ -35,7 +35,9 @@ final class CommittedLog {
     for (long offset = fromOffset; offset < log.getHighWatermark(); offset++) {
       if (offset == getEndOffset()) {
         leaderEpochs.add(
-            offset < log.getStartOffset() ? ReadableLog.NO_EPOCH : log.findEpochOfOffset(offset));
+            offset < log.getEarliestOffset()
+                ? ReadableLog.NO_EPOCH
+                : log.findEpochOfOffset(offset));
         commitEpoch = Math.max(commitEpoch, leaderEpoch);
       } else if (!matchesRecord(log, offset)) {
         throw new AssertionError(
@@ -63,7 +65,9 @@ final class CommittedLog {
 
   private boolean matchesRecord(ReadableLog log, long offset) {
     int leaderEpoch = leaderEpochs.get((int) offset);
-    return offset < log.getStartOffset()
+    return offset < log.getEarliestOffset()
+        // A new copy learns the epochs of remote records from its snapshot. See TierInvariants.
+        || (offset < log.getStartOffset() && log.findEpochOfOffset(offset) == ReadableLog.NO_EPOCH)
         || leaderEpoch == ReadableLog.NO_EPOCH
         || leaderEpoch == log.findEpochOfOffset(offset);
   }

@@ -18,7 +18,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -48,10 +50,15 @@ public final class ReplicaReader {
     List<StoredRecord> previous = null;
     for (int count = 0; count < MAX_SCAN_COUNT; count++) {
       ReadableLog log = findLog(partition, brokerId);
-      List<StoredRecord> records = log == null ? null : scanLog(log);
+      MemoryRecords batches = log == null ? null : scanLog(partition, log);
+      List<StoredRecord> records = batches == null ? null : RecordDecoder.decodeRecords(batches);
       if (log != null && records != null && records.equals(previous)) {
         return new Observation.ReplicaRead(
-            partition, brokerId, log.getStartOffset(), records, cluster.getSimulator().getNanos());
+            partition,
+            brokerId,
+            log.getEarliestOffset(),
+            records,
+            cluster.getSimulator().getNanos());
       }
       if (records == null) {
         cluster.getSimulator().runFor(Duration.ofMillis(200));
@@ -62,6 +69,23 @@ public final class ReplicaReader {
     throw cluster
         .getSimulator()
         .createFailure("cannot read %s on broker %d".formatted(partition, brokerId), null);
+  }
+
+  /** Returns the timestamps of the leader's retained records, by offset. */
+  public NavigableMap<Long, Long> readTimestamps(TopicPartition partition) {
+    for (int count = 0; count < MAX_SCAN_COUNT; count++) {
+      cluster.waitUntilConverged();
+      ReadableLog log = findLog(partition, cluster.getLeaderId(partition));
+      MemoryRecords batches = log == null ? null : scanLog(partition, log);
+      if (log != null && batches != null) {
+        NavigableMap<Long, Long> timestamps = new TreeMap<>();
+        batches.records().forEach(stored -> timestamps.put(stored.offset(), stored.timestamp()));
+        timestamps.headMap(log.getEarliestOffset()).clear();
+        return timestamps;
+      }
+      cluster.getSimulator().runFor(Duration.ofMillis(200));
+    }
+    throw cluster.getSimulator().createFailure("cannot read " + partition, null);
   }
 
   /** Returns null unless the broker runs and has an undamaged replica. */
@@ -99,21 +123,31 @@ public final class ReplicaReader {
     return values;
   }
 
-  /** Returns null if a read fails or the start offset moves. */
-  private @Nullable List<StoredRecord> scanLog(ReadableLog log) {
+  /** Reads both tiers. Returns null if a read fails, or the earliest or the start offset moves. */
+  private @Nullable MemoryRecords scanLog(TopicPartition partition, ReadableLog log) {
+    long earliestOffset = log.getEarliestOffset();
     long startOffset = log.getStartOffset();
-    ByteBuf batches = Unpooled.buffer();
+    ByteBuf batches =
+        earliestOffset == startOffset
+            ? Unpooled.buffer()
+            : RemoteLog.open(cluster, partition).readRemoteBatches(log);
+    if (batches == null) {
+      return null;
+    }
     for (long offset = startOffset; offset < log.getEndOffset(); ) {
       List<@Nullable LogSlice> slices = new ArrayList<>();
       log.readFromDisk(offset, log.getEndOffset(), 1 << 20, slices::add);
       cluster.getSimulator().runUntil(Duration.ofSeconds(1), () -> !slices.isEmpty());
       LogSlice slice = slices.isEmpty() ? null : slices.getFirst();
-      if (slice == null || slice.getSizeBytes() == 0 || log.getStartOffset() != startOffset) {
+      if (slice == null
+          || slice.getSizeBytes() == 0
+          || log.getStartOffset() != startOffset
+          || log.getEarliestOffset() != earliestOffset) {
         return null;
       }
       slice.writeTo(batches);
       offset = slice.getEndOffset();
     }
-    return RecordDecoder.decodeRecords(MemoryRecords.readableRecords(batches.nioBuffer()));
+    return MemoryRecords.readableRecords(batches.nioBuffer());
   }
 }

@@ -45,7 +45,9 @@ final class RecoveryLedger {
 
   /** A deletion covers only the records of the history that {@code leaderLog} has. */
   void recordDeletionRequest(long offset, ReadableLog leaderLog) {
-    for (long deletedOffset = leaderLog.getStartOffset(); deletedOffset < offset; deletedOffset++) {
+    for (long deletedOffset = leaderLog.getEarliestOffset();
+        deletedOffset < offset;
+        deletedOffset++) {
       deletableRecords.add(new RecordId(deletedOffset, leaderLog.findEpochOfOffset(deletedOffset)));
     }
   }

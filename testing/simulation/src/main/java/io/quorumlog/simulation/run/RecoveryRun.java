@@ -3,6 +3,7 @@ package io.quorumlog.simulation.run;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation.ReplicaRead;
@@ -11,7 +12,9 @@ import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.ProducerBatch;
 import io.quorumlog.simulation.client.SimulatedClient;
+import io.quorumlog.simulation.replica.RemoteLog;
 import io.quorumlog.simulation.replica.ReplicaReader;
+import io.quorumlog.simulation.run.workload.TieredTopics;
 import io.quorumlog.storage.ReadableLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +35,7 @@ import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.ElectLeadersResponseData;
 import org.apache.kafka.common.message.UnregisterBrokerRequestData;
 import org.apache.kafka.common.message.UnregisterBrokerResponseData;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +67,7 @@ final class RecoveryRun {
   private final boolean electsDuringOutages;
   private final Map<TopicPartition, RecoveryLedger> ledgers = new LinkedHashMap<>();
   private final Map<Integer, SimulatedDisk.Snapshot> imagesByBrokerId = new HashMap<>();
+  private final @Nullable TieredTopics tier;
   private int valueCount;
 
   RecoveryRun(Simulator simulator, RandomGenerator random) {
@@ -71,8 +76,13 @@ final class RecoveryRun {
     this.minIsr = 1 + random.nextInt(2);
     this.maxFaultyBrokerId = random.nextInt(REPLICA_IDS.size() + 1);
     this.electsDuringOutages = random.nextBoolean();
+    this.tier = TieredTopics.drawForSeed(simulator);
+    ClusterBuilder builder = SimulatedCluster.builder();
+    if (tier != null) {
+      tier.configureCluster(builder);
+    }
     this.cluster =
-        SimulatedCluster.builder()
+        builder
             .brokerCount(OPERATOR_BROKER_ID)
             .setting("offsets.topic.replication.factor", OPERATOR_BROKER_ID)
             .setting("min.insync.replicas", minIsr)
@@ -101,6 +111,10 @@ final class RecoveryRun {
       Collections.rotate(replicaIds, index);
       ledgers.put(cluster.createPartition("orders-" + index, replicaIds), new RecoveryLedger());
     }
+    if (tier != null) {
+      ledgers.keySet().forEach(partition -> tier.offloadTopic(cluster, List.of(partition)));
+      tier.startFaults();
+    }
     REPLICA_IDS.forEach(this::saveImage);
     for (int count = 0; count < OUTAGE_COUNT; count++) {
       sendRequests();
@@ -112,6 +126,9 @@ final class RecoveryRun {
       runForUpTo(random.nextBoolean() ? 100 : 4000);
     }
     sendRequests();
+    if (tier != null) {
+      tier.stopFaults();
+    }
     recoverCluster();
     checkReplicas();
   }
@@ -331,6 +348,13 @@ final class RecoveryRun {
         (partition, ledger) -> {
           List<ReplicaRead> logs =
               REPLICA_IDS.stream().map(id -> reader.readSnapshot(partition, id)).toList();
+          if (tier != null) {
+            // The objects of an abandoned history are kept, like diverged files.
+            RemoteLog.open(cluster, partition)
+                .readAllRecords()
+                .forEach(stored -> divergedValues.add(stored.value()));
+            checkServedValues(partition, logs.getFirst());
+          }
           for (ReplicaRead log : logs) {
             ledger.checkLog(log, divergedValues);
             if (!log.records().equals(logs.getFirst().records())) {
@@ -338,6 +362,14 @@ final class RecoveryRun {
             }
           }
         });
+  }
+
+  /** The leader must choose the objects of its own history. */
+  private void checkServedValues(TopicPartition partition, ReplicaRead log) {
+    List<String> values = cluster.readCommittedValues(partition);
+    if (!values.equals(log.records().stream().map(StoredRecord::value).toList())) {
+      throw new AssertionError("the leader serves %s instead of %s".formatted(values, log));
+    }
   }
 
   private void stopNode(ClusterNode node) {

@@ -20,6 +20,7 @@ import io.quorumlog.simulation.run.plan.RunPlan;
 import io.quorumlog.simulation.run.workload.BalancerWorkload;
 import io.quorumlog.simulation.run.workload.CleanupTopic;
 import io.quorumlog.simulation.run.workload.GroupMember;
+import io.quorumlog.simulation.run.workload.TieredTopics;
 import io.quorumlog.simulation.run.workload.TransactionTopic;
 import io.quorumlog.simulation.run.workload.UpgradeWorkload;
 import io.quorumlog.simulation.run.workload.Workloads;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,8 +75,9 @@ final class SeededRun {
         !profile.listFaults().isEmpty()
             && profile != FaultProfile.CONTROLLERS
             && random.nextInt(4) == 0;
-    SimulatedCluster cluster = startCluster(plan, cleansUp, runsBalancer, upgrades);
-    CleanupTopic cleanupTopic = cleansUp ? new CleanupTopic(cluster, plan) : null;
+    TieredTopics tier = upgrades ? null : TieredTopics.drawForSeed(simulator);
+    SimulatedCluster cluster = startCluster(plan, cleansUp, runsBalancer, upgrades, tier);
+    CleanupTopic cleanupTopic = cleansUp ? new CleanupTopic(cluster, plan, tier != null) : null;
     List<TopicPartition> partitions =
         cluster.createTopic("orders", plan.partitionCount(), plan.replicationFactor());
     List<TopicPartition> widePartitions =
@@ -84,7 +87,7 @@ final class SeededRun {
     List<TopicPartition> balancedPartitions =
         runsBalancer ? BalancerWorkload.createTopic(cluster) : List.of();
     TransactionTopic transactionTopic =
-        random.nextBoolean() ? new TransactionTopic(cluster, plan) : null;
+        random.nextBoolean() ? new TransactionTopic(cluster, plan, tier != null) : null;
     ReplicaInvariants.install(cluster);
     Workloads workloads = new Workloads(cluster, partitions, plan, profile);
     workloads.addWideTopicWriters(widePartitions);
@@ -101,6 +104,17 @@ final class SeededRun {
     if (upgrades) {
       FrameLevelMonitor.install(cluster);
       workloads.addWorkloads(List.of(new UpgradeWorkload(cluster)));
+    }
+    if (tier != null) {
+      tier.offloadTopic(cluster, partitions);
+      if (cleanupTopic != null) {
+        tier.offloadTopic(cluster, cleanupTopic.getPartitions());
+      }
+      if (transactionTopic != null) {
+        tier.offloadTopic(cluster, transactionTopic.getPartitions());
+      }
+      workloads.addWorkloads(tier.createWorkloads(cluster));
+      tier.startFaults();
     }
     MetadataDurabilityMonitor.install(cluster);
     workloads.start();
@@ -129,6 +143,9 @@ final class SeededRun {
     }
     sequences.stop();
     faults.stop();
+    if (tier != null) {
+      tier.stopFaults();
+    }
     workloads.stopChanges();
     simulator.runFor(FaultScheduler.MAX_FAULT_DURATION);
 
@@ -170,11 +187,17 @@ final class SeededRun {
     if (transactionTopic != null) {
       transactionTopic.checkTransactions();
     }
+    if (tier != null) {
+      tier.checkTopics(cluster);
+    }
     // Only leaders serve reads, so a follower's divergence shows only after a failover.
     LOG.info("Crashing the leader of {} to read from a follower", partitions.getFirst());
     cluster.waitUntilConverged();
     cluster.getBroker(cluster.getLeaderId(partitions.getFirst())).getMachine().crash();
     partitions.forEach(cluster::readCommittedValues);
+    if (tier != null) {
+      tier.checkTopicDeletion(cluster);
+    }
   }
 
   /** Creates one partition for each broker, on it and the next two. */
@@ -224,7 +247,11 @@ final class SeededRun {
   }
 
   private SimulatedCluster startCluster(
-      RunPlan plan, boolean cleansUp, boolean runsBalancer, boolean upgrades) {
+      RunPlan plan,
+      boolean cleansUp,
+      boolean runsBalancer,
+      boolean upgrades,
+      @Nullable TieredTopics tier) {
     Duration maxDelay = Duration.ofNanos(drawValue(250_000, 2_000_000, 10_000_000));
     LOG.info("Profile {}, {}, network delay up to {}", profile, plan, maxDelay);
     simulator.getNetwork().setDelay(Duration.ofNanos(50_000), maxDelay);
@@ -236,6 +263,9 @@ final class SeededRun {
     }
     if (runsBalancer) {
       BalancerWorkload.configureCluster(builder);
+    }
+    if (tier != null) {
+      tier.configureCluster(builder);
     }
     SimulatedCluster cluster =
         builder

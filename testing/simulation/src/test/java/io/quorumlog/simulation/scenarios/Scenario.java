@@ -57,7 +57,11 @@ final class Scenario {
   }
 
   Scenario(ClusterBuilder builder) {
-    cluster = builder.build();
+    this(builder.build());
+  }
+
+  Scenario(SimulatedCluster cluster) {
+    this.cluster = cluster;
     simulator = cluster.getSimulator();
     network = simulator.getNetwork();
     client = cluster.createClient(Duration.ofSeconds(3));

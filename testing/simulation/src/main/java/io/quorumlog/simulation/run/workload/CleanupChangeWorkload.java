@@ -43,7 +43,8 @@ final class CleanupChangeWorkload extends Workload {
             changes.element().getKey(),
             changes.element().getValue(),
             outcome -> {
-              if (outcome.isSuccess()) {
+              // A tiered topic refuses compaction.
+              if (outcome.isSuccess() || outcome.error() == Errors.INVALID_CONFIG) {
                 changes.remove();
               }
               finishOperation(outcome);

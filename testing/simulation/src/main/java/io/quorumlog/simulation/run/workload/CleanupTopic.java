@@ -46,11 +46,11 @@ public final class CleanupTopic {
   private final boolean removesTombstonesSoon;
   private final @Nullable RecreatedTopicWorkload recreator;
 
-  /** Creates the topic. */
-  public CleanupTopic(SimulatedCluster cluster, RunPlan plan) {
+  /** Creates the topic. One that will be tiered is not compacted. */
+  public CleanupTopic(SimulatedCluster cluster, RunPlan plan, boolean isTiered) {
     this.cluster = cluster;
     this.random = cluster.getSimulator().createRandom();
-    boolean isCompacted = random.nextInt(3) != 0;
+    boolean isCompacted = random.nextInt(3) != 0 && !isTiered;
     this.deletes = !isCompacted || random.nextInt(3) == 0;
     long retentionMillis = drawValue(-1, 300, 4000);
     long retentionBytes = drawValue(-1, 1000, 20_000);
@@ -88,6 +88,10 @@ public final class CleanupTopic {
         random.nextInt(3) == 0
             ? new RecreatedTopicWorkload(cluster, plan.replicationFactor())
             : null;
+  }
+
+  public List<TopicPartition> getPartitions() {
+    return partitions;
   }
 
   /** All producers retry, so that the offset of nearly every record becomes known. */

@@ -47,7 +47,7 @@ public final class TransactionTopic {
   private final RandomGenerator random;
   private final List<String> pipelines;
 
-  public TransactionTopic(SimulatedCluster cluster, RunPlan plan) {
+  public TransactionTopic(SimulatedCluster cluster, RunPlan plan, boolean isTiered) {
     this.cluster = cluster;
     this.plan = plan;
     random = cluster.getSimulator().createRandom();
@@ -58,7 +58,7 @@ public final class TransactionTopic {
             .setName("transfers")
             .setNumPartitions(random.nextInt(1, 4))
             .setReplicationFactor((short) plan.replicationFactor());
-    if (random.nextInt(3) > 0) {
+    if (random.nextInt(3) > 0 && !isTiered) {
       CleanupTopic.addConfig(topic, "cleanup.policy", "compact");
       CleanupTopic.addConfig(topic, "min.cleanable.dirty.ratio", 0);
       CleanupTopic.addConfig(topic, "segment.ms", 1);

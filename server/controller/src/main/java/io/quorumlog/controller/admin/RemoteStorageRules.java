@@ -1,0 +1,58 @@
+package io.quorumlog.controller.admin;
+
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.RemoteStorageConfig;
+import io.quorumlog.metadata.TopicConfig;
+import io.quorumlog.metadata.TopicConfigCatalog;
+import io.quorumlog.metadata.TopicDefaults;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Validates the keys of tiered storage together with the rest of a topic's configuration. */
+final class RemoteStorageRules {
+  private static final long SAME_AS_RETENTION = -2;
+
+  private RemoteStorageRules() {}
+
+  /** {@code wasEnabled} is the topic's previous {@code remote.storage.enable}. */
+  static void checkOverrides(
+      ClusterImage image, boolean wasEnabled, Map<String, String> overrides) {
+    if (!wasEnabled && !TopicConfigCatalog.REMOTE_STORAGE_ENABLED.parseValue(overrides)) {
+      return;
+    }
+    TopicDefaults defaults = TopicDefaults.extractFrom(image.getBrokerConfigs());
+    TopicConfig config = TopicConfigCatalog.createConfig(defaults, overrides);
+    RemoteStorageConfig remote = config.remote();
+    if (!remote.isEnabled()) {
+      if (!remote.deletesOnDisable()) {
+        throw Errors.INVALID_CONFIG.exception(
+            "Disabling remote.storage.enable deletes the records that are only in the object store. Confirm that with remote.log.delete.on.disable=true, or keep them readable with remote.log.copy.disable=true instead.");
+      }
+      return;
+    }
+    if (image.getFeatures().level() < FeatureLevels.REMOTE_STORAGE) {
+      throw Errors.INVALID_CONFIG.exception(
+          "remote.storage.enable needs feature level %d, but the cluster has level %d."
+              .formatted(FeatureLevels.REMOTE_STORAGE, image.getFeatures().level()));
+    }
+    Map<String, String> values = new TreeMap<>(defaults.valuesByTopicKey());
+    values.putAll(overrides);
+    if (TopicConfigCatalog.CLEANUP_POLICY.parseValue(values).contains("compact")) {
+      throw Errors.INVALID_CONFIG.exception(
+          "remote.storage.enable cannot be combined with cleanup.policy=compact.");
+    }
+    checkLocalRetention("retention.ms", remote.localRetentionMillis(), config.retentionMillis());
+    checkLocalRetention("retention.bytes", remote.localRetentionBytes(), config.retentionBytes());
+  }
+
+  private static void checkLocalRetention(String key, long localLimit, long totalLimit) {
+    if (totalLimit >= 0
+        && localLimit != SAME_AS_RETENTION
+        && (localLimit < 0 || localLimit > totalLimit)) {
+      throw Errors.INVALID_CONFIG.exception(
+          "local.%s=%d must not exceed %s=%d.".formatted(key, localLimit, key, totalLimit));
+    }
+  }
+}

@@ -1,0 +1,309 @@
+package io.quorumlog.tier;
+
+import io.quorumlog.storage.ReadableLog;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects of one partition that its leader knows. Successive leaders may have uploaded
+ * overlapping ones, so it selects one for each offset.
+ */
+final class ObjectCatalog {
+  /** The offsets for which {@code object} is selected. */
+  record Span(long startOffset, long endOffset, RemoteObject object) {
+    /** Returns a lower bound of the size of the span's batches. */
+    long getMinBytes() {
+      return startOffset == object.startOffset() && endOffset == object.endOffset()
+          ? object.batchBytes()
+          : 0;
+    }
+  }
+
+  private static final Comparator<RemoteObject> BY_START_OFFSET =
+      Comparator.comparingLong(RemoteObject::startOffset);
+
+  private final ReadableLog log;
+  private final int leaderEpoch;
+
+  /** The objects of this log's history, by start offset. Some may be below the earliest offset. */
+  private final List<RemoteObject> objects = new ArrayList<>();
+
+  /** The listed objects of this or a later epoch that ended above the log. */
+  private final List<RemoteObject> futureObjects = new ArrayList<>();
+
+  private final List<DeletionMarker> markers = new ArrayList<>();
+  private final Map<RemoteObject, Integer> failureCounts = new HashMap<>();
+
+  /** In offset order. Offsets between two spans have no object. */
+  private final List<Span> spans = new ArrayList<>();
+
+  /** The log's tombstone horizon when {@link #spans} were selected. */
+  private long tombstoneHorizon;
+
+  private int divergedObjectCount;
+
+  ObjectCatalog(ReadableLog log, int leaderEpoch) {
+    this.log = log;
+    this.leaderEpoch = leaderEpoch;
+  }
+
+  /**
+   * Replaces the contents with a listing.
+   *
+   * @param uncleanLeaderEpoch that of the partition's last unclean election, if any
+   */
+  void applyListing(List<String> names, int uncleanLeaderEpoch) {
+    Set<RemoteObject> knownObjects = new HashSet<>(objects);
+    objects.clear();
+    futureObjects.clear();
+    markers.clear();
+    divergedObjectCount = 0;
+    for (String name : names) {
+      DeletionMarker marker = DeletionMarker.parseName(name);
+      if (marker != null) {
+        markers.add(marker);
+      }
+      RemoteObject object = RemoteObject.parseName(name);
+      if (object == null) {
+        continue;
+      }
+      if (knownObjects.contains(object) || belongsToLog(object, uncleanLeaderEpoch)) {
+        objects.add(object);
+      } else if (object.endOffset() > log.getEndOffset() && object.lastEpoch() >= leaderEpoch) {
+        futureObjects.add(object);
+      } else {
+        divergedObjectCount++;
+      }
+    }
+    objects.sort(BY_START_OFFSET);
+    failureCounts.keySet().retainAll(new HashSet<>(objects));
+    selectSpans();
+  }
+
+  /** Adds an object that this leader has uploaded. */
+  void addObject(RemoteObject object) {
+    boolean isRepeated = failureCounts.remove(object) != null || objects.contains(object);
+    boolean isLast = objects.isEmpty() || objects.getLast().startOffset() < object.startOffset();
+    if (!isRepeated) {
+      objects.add(object);
+    }
+    if (isLast && !spans.isEmpty() && spans.getLast().endOffset() == object.startOffset()) {
+      spans.add(new Span(object.startOffset(), object.endOffset(), object));
+    } else {
+      objects.sort(BY_START_OFFSET);
+      selectSpans();
+    }
+  }
+
+  /** Prefers other objects from now on, and keeps the local copy of this one's records. */
+  void recordDamage(RemoteObject object) {
+    failureCounts.merge(object, 1, Integer::sum);
+    selectSpans();
+  }
+
+  /** Forgets the damage of an object from which a read has succeeded since. */
+  void recordRemoteRead(RemoteObject object) {
+    if (object.endOffset() <= log.getStartOffset()) {
+      failureCounts.remove(object);
+    }
+  }
+
+  /** Adapts the spans to the log's earliest offset and tombstone horizon. */
+  void updateSpans() {
+    if (tombstoneHorizon != log.getTombstoneHorizon()) {
+      selectSpans();
+    }
+    spans.subList(0, findSpanIndex(log.getEarliestOffset())).clear();
+  }
+
+  /** Returns null if no object has {@code offset}. */
+  @Nullable Span findSpan(long offset) {
+    int index = findSpanIndex(offset);
+    return index < spans.size() && spans.get(index).startOffset() <= offset
+        ? spans.get(index)
+        : null;
+  }
+
+  /** Returns the spans from the one that has {@code offset} to the first gap. */
+  List<Span> listAdjacentSpans(long offset) {
+    int fromIndex = findSpanIndex(offset);
+    int toIndex = fromIndex;
+    while (toIndex < spans.size() && spans.get(toIndex).startOffset() <= offset) {
+      offset = spans.get(toIndex++).endOffset();
+    }
+    return spans.subList(fromIndex, toIndex);
+  }
+
+  /** Returns the spans from the start offset on whose objects can replace the local batches. */
+  List<Span> listUploadedSpans() {
+    return listAdjacentSpans(log.getStartOffset()).stream()
+        .takeWhile(span -> canReplaceLocalBatches(span.object()))
+        .toList();
+  }
+
+  /** Returns the objects above the start offset that a later leader may take for this log's. */
+  Stream<RemoteObject> streamLocalCandidates() {
+    return Stream.concat(objects.stream(), futureObjects.stream())
+        .filter(object -> object.endOffset() > log.getStartOffset())
+        .filter(
+            object ->
+                object.endOffset() > log.getHighWatermark()
+                    || log.findEpochOfOffset(object.endOffset() - 1) == object.lastEpoch());
+  }
+
+  /** Returns the offset at which the next object starts. */
+  long getUploadOffset() {
+    List<Span> uploaded = listUploadedSpans();
+    return uploaded.isEmpty() ? log.getStartOffset() : uploaded.getLast().endOffset();
+  }
+
+  /** Returns the number of remote offsets without an object. */
+  long countAbsentOffsets() {
+    return log.getRemoteOffsetCount() - spans.stream().mapToLong(this::countRemoteOffsets).sum();
+  }
+
+  /** Returns the end of the last remote offsets whose objects a leader has deleted, or 0. */
+  long findDeletedOffset() {
+    long deletedOffset = 0;
+    long offset = log.getEarliestOffset();
+    for (int index = findSpanIndex(offset); offset < log.getStartOffset(); index++) {
+      Span span = index < spans.size() ? spans.get(index) : null;
+      long gapEndOffset =
+          Math.min(log.getStartOffset(), span == null ? Long.MAX_VALUE : span.startOffset());
+      int lastEpoch = log.findEpochOfOffset(gapEndOffset - 1);
+      if (gapEndOffset > offset
+          && markers.stream().anyMatch(marker -> marker.coversRecords(gapEndOffset, lastEpoch))) {
+        deletedOffset = gapEndOffset;
+      }
+      offset = span == null ? Long.MAX_VALUE : span.endOffset();
+    }
+    return deletedOffset;
+  }
+
+  /** Returns up to {@code maxCount} objects that the leader of {@code marker} may delete. */
+  List<RemoteObject> listDeletableObjects(DeletionMarker marker, int maxCount) {
+    return objects.stream()
+        .takeWhile(object -> object.startOffset() < marker.earliestOffset())
+        .filter(object -> marker.coversRecords(object.endOffset(), object.uploaderEpoch()))
+        .limit(maxCount)
+        .toList();
+  }
+
+  boolean containsMarker(DeletionMarker marker) {
+    return markers.contains(marker);
+  }
+
+  /** Adds a stored marker, and removes and returns the markers that it makes redundant. */
+  List<DeletionMarker> replaceMarkers(DeletionMarker marker) {
+    markers.remove(marker);
+    List<DeletionMarker> redundant =
+        markers.stream()
+            .filter(other -> marker.coversRecords(other.earliestOffset(), other.leaderEpoch()))
+            .toList();
+    markers.removeAll(redundant);
+    markers.add(marker);
+    return redundant;
+  }
+
+  void removeObjects(List<RemoteObject> deleted) {
+    objects.removeAll(deleted);
+    deleted.forEach(failureCounts::remove);
+  }
+
+  TierStatistics.Usage measureUsage(long pendingBytes, long differentObjectCount) {
+    long damagedOffsetCount =
+        spans.stream()
+            .filter(span -> failureCounts.containsKey(span.object()))
+            .mapToLong(this::countRemoteOffsets)
+            .sum();
+    return new TierStatistics.Usage(
+        objects.size(),
+        objects.stream().mapToLong(RemoteObject::getSizeBytes).sum(),
+        divergedObjectCount + differentObjectCount,
+        pendingBytes,
+        countAbsentOffsets() + damagedOffsetCount);
+  }
+
+  /**
+   * Two logs with a batch of the same epoch at one offset are equal up to there. Any other object
+   * may be the last copy of records that an unclean election has lost, so it is never deleted.
+   */
+  private boolean belongsToLog(RemoteObject object, int uncleanLeaderEpoch) {
+    if (object.endOffset() <= log.getEarliestOffset()) {
+      return object.uploaderEpoch() >= uncleanLeaderEpoch;
+    }
+    int epoch = log.findEpochOfOffset(object.endOffset() - 1);
+    // A new copy that must lead without its state snapshot knows no epochs of remote records.
+    return epoch == object.lastEpoch()
+        || (epoch == ReadableLog.NO_EPOCH && object.endOffset() <= log.getStartOffset());
+  }
+
+  /** An object from before a compaction may have a record whose tombstone is gone. */
+  private boolean canReplaceLocalBatches(RemoteObject object) {
+    return !failureCounts.containsKey(object)
+        && (object.startOffset() >= tombstoneHorizon
+            || object.tombstoneHorizon() >= Math.min(tombstoneHorizon, object.endOffset()));
+  }
+
+  private void selectSpans() {
+    tombstoneHorizon = log.getTombstoneHorizon();
+    spans.clear();
+    var candidates =
+        new PriorityQueue<>(
+            Comparator.comparingInt((RemoteObject object) -> -failureCounts.getOrDefault(object, 0))
+                .thenComparing(this::canReplaceLocalBatches)
+                .thenComparingInt(RemoteObject::uploaderEpoch)
+                .thenComparingLong(RemoteObject::endOffset)
+                .reversed());
+    long offset = log.getEarliestOffset();
+    for (int index = 0; index < objects.size() || !candidates.isEmpty(); ) {
+      if (candidates.isEmpty()) {
+        offset = Math.max(offset, objects.get(index).startOffset());
+      }
+      while (index < objects.size() && objects.get(index).startOffset() <= offset) {
+        candidates.add(objects.get(index++));
+      }
+      RemoteObject best = candidates.element();
+      if (best.endOffset() <= offset) {
+        candidates.remove();
+        continue;
+      }
+      // A better object may start at the start offset, where uploads resume.
+      long endOffset =
+          offset < log.getStartOffset()
+              ? Math.min(best.endOffset(), log.getStartOffset())
+              : best.endOffset();
+      spans.add(new Span(offset, endOffset, best));
+      offset = endOffset;
+    }
+  }
+
+  /** Returns the index of the first span that ends above {@code offset}. */
+  private int findSpanIndex(long offset) {
+    int lowIndex = 0;
+    for (int highIndex = spans.size(); lowIndex < highIndex; ) {
+      int middleIndex = (lowIndex + highIndex) >>> 1;
+      if (spans.get(middleIndex).endOffset() > offset) {
+        highIndex = middleIndex;
+      } else {
+        lowIndex = middleIndex + 1;
+      }
+    }
+    return lowIndex;
+  }
+
+  private long countRemoteOffsets(Span span) {
+    return Math.max(
+        0,
+        Math.min(span.endOffset(), log.getStartOffset())
+            - Math.max(span.startOffset(), log.getEarliestOffset()));
+  }
+}

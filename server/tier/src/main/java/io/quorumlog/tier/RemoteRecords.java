@@ -1,0 +1,89 @@
+package io.quorumlog.tier;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.runtime.CompositeOutput;
+import io.quorumlog.storage.AbortedTransaction;
+import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.LogSlice;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Batches of consecutive blocks. The log no longer knows their aborted transactions, but they do.
+ */
+public final class RemoteRecords implements LogSlice {
+  private record Part(ObjectIndex index, ByteBuf block, int startIndex, int sizeBytes) {}
+
+  private final List<Part> parts = new ArrayList<>();
+  private final long fromOffset;
+  private final long toOffset;
+  private final int maxBytes;
+  private long endOffset;
+  private int sizeBytes;
+  private boolean hasRecords;
+
+  /** The arguments are those of {@link StorageTier#readRecords}. */
+  RemoteRecords(long fromOffset, long toOffset, int maxBytes) {
+    this.fromOffset = fromOffset;
+    this.toOffset = toOffset;
+    this.maxBytes = maxBytes;
+    this.endOffset = fromOffset;
+  }
+
+  /** Adds batches of the block that has the end offset, and returns whether it took the last. */
+  boolean addBlock(ObjectIndex index, byte[] blockBytes) {
+    ByteBuf block = Unpooled.wrappedBuffer(blockBytes);
+    int startIndex = 0;
+    while (BatchHeader.getEndOffset(block, startIndex) <= endOffset) {
+      startIndex += BatchHeader.getBatchSizeBytes(block, startIndex);
+    }
+    int endIndex = startIndex;
+    while (endIndex < blockBytes.length && BatchHeader.getEndOffset(block, endIndex) <= toOffset) {
+      int batchBytes = BatchHeader.getBatchSizeBytes(block, endIndex);
+      if (sizeBytes > 0 && batchBytes > maxBytes - sizeBytes) {
+        break;
+      }
+      endOffset = BatchHeader.getEndOffset(block, endIndex);
+      hasRecords |= batchBytes > BatchHeader.SIZE_BYTES;
+      sizeBytes += batchBytes;
+      endIndex += batchBytes;
+    }
+    parts.add(new Part(index, block, startIndex, endIndex - startIndex));
+    return endIndex == blockBytes.length;
+  }
+
+  public List<AbortedTransaction> listAbortedTransactions() {
+    return parts.stream()
+        .flatMap(part -> part.index().abortedTransactions().stream())
+        .filter(
+            aborted -> aborted.markerOffset() >= fromOffset && aborted.firstOffset() < endOffset)
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public int getSizeBytes() {
+    return sizeBytes;
+  }
+
+  @Override
+  public long getEndOffset() {
+    return endOffset;
+  }
+
+  @Override
+  public boolean hasRecords() {
+    return hasRecords;
+  }
+
+  @Override
+  public void writeTo(ByteBuf output) {
+    parts.forEach(part -> output.writeBytes(part.block(), part.startIndex(), part.sizeBytes()));
+  }
+
+  @Override
+  public void shareWith(CompositeOutput output) {
+    parts.forEach(part -> output.addRange(part.block(), part.startIndex(), part.sizeBytes()));
+  }
+}

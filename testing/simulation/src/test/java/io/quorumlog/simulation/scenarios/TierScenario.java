@@ -1,0 +1,112 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.simulated.SimulatedObjectStore;
+import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterBuilder;
+import io.quorumlog.simulation.client.AdminRequests;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.replica.RemoteLog;
+import io.quorumlog.tier.TierStatistics;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+
+/** A {@link Scenario} whose brokers have an object store. An object has about four records. */
+final class TierScenario {
+  final SimulatedObjectStore store;
+  final Scenario scenario;
+  final RecoveryScenario recovery;
+  final RemoteLog remote;
+
+  TierScenario() {
+    this(RecoveryScenario.createBuilder());
+  }
+
+  TierScenario(ClusterBuilder builder) {
+    var simulator = new Simulator(Long.getLong("scenario.seed", 1));
+    store = new SimulatedObjectStore(simulator);
+    scenario =
+        new Scenario(
+            builder
+                .objectStore(store)
+                .setting("log.retention.check.interval.ms", 200)
+                .setting("remote.log.manager.task.interval.ms", 200)
+                .setting("remote.log.listing.interval.ms", 5000)
+                .setting("remote.log.request.timeout.ms", 1000)
+                .build(simulator));
+    recovery = new RecoveryScenario(scenario);
+    remote = RemoteLog.open(scenario.cluster, scenario.partition);
+  }
+
+  /** Every record leaves the disks within a second. */
+  void enableTier() {
+    recovery.configureTopic("segment.bytes", "2000");
+    recovery.configureTopic("segment.ms", "300");
+    recovery.configureTopic("local.retention.ms", "0");
+    recovery.configureTopic("remote.storage.enable", "true");
+  }
+
+  List<String> produceRemoteValues(String prefix, int count) {
+    List<String> values = Scenario.createValues(prefix, count);
+    scenario.produceValues(values);
+    waitUntilEvicted();
+    return values;
+  }
+
+  /** Waits until no ISR member has a local record. */
+  void waitUntilEvicted() {
+    long endOffset = scenario.getLog(scenario.waitForLeader()).getEndOffset();
+    scenario.cluster.waitUntil(
+        "the records are only remote",
+        () ->
+            Arrays.stream(scenario.getState().selectReplicas(scenario.getState().isrMask()))
+                .allMatch(brokerId -> scenario.getLog(brokerId).getStartOffset() == endOffset));
+  }
+
+  List<String> readValues() {
+    return scenario.cluster.readCommittedValues(scenario.partition);
+  }
+
+  Outcome<Long> listOffset(long timestamp) {
+    int leaderId = scenario.waitForLeader();
+    return scenario.callClient(
+        callback -> scenario.client.listOffset(leaderId, scenario.partition, timestamp, callback));
+  }
+
+  Errors changeTopic(String key, String value) {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, scenario.partition.topic());
+    return scenario
+        .<IncrementalAlterConfigsResponseData>callClient(
+            callback ->
+                new AdminRequests(scenario.client, 4).changeConfig(topic, key, value, callback))
+        .error();
+  }
+
+  void moveReplicas(int... brokerIds) {
+    Outcome<AlterPartitionReassignmentsResponseData> outcome =
+        scenario.callClient(
+            callback ->
+                new AdminRequests(scenario.client, 4)
+                    .reassignPartition(
+                        scenario.partition, Arrays.stream(brokerIds).boxed().toList(), callback));
+    assertThat(outcome.error()).isEqualTo(Errors.NONE);
+    scenario.waitForIsr(brokerIds);
+    scenario.electLeaders(4, ElectionType.PREFERRED);
+    scenario.waitUntilConverged();
+    assertThat(scenario.waitForLeader()).isEqualTo(brokerIds[0]);
+  }
+
+  TierStatistics getStatistics(int brokerId) {
+    return Objects.requireNonNull(
+        Objects.requireNonNull(scenario.cluster.getBroker(brokerId).findBrokerNode())
+            .getTier()
+            .collectStatistics());
+  }
+}

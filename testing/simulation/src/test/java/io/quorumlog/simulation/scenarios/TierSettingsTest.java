@@ -1,0 +1,123 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.simulation.client.AdminRequests;
+import java.util.List;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** What the settings of a tiered topic do, and which are refused. */
+class TierSettingsTest {
+  @Test
+  void refusesTierBelowItsFeatureLevel() {
+    var tier =
+        new TierScenario(
+            RecoveryScenario.createBuilder()
+                .setting(
+                    NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(),
+                    FeatureLevels.REMOTE_STORAGE - 1));
+
+    assertThat(tier.changeTopic("remote.storage.enable", "true")).isEqualTo(Errors.INVALID_CONFIG);
+  }
+
+  @Test
+  void refusesTierOnBrokerWithoutStore() {
+    var tier = new TierScenario();
+    tier.scenario.crashAndFence(4);
+    tier.scenario.cluster.getBroker(4).setObjectStore(null);
+    tier.scenario.startBrokers(4);
+    tier.scenario.waitUntilConverged();
+
+    assertThat(tier.changeTopic("remote.storage.enable", "true")).isEqualTo(Errors.INVALID_CONFIG);
+  }
+
+  @Test
+  void refusesCompactionAndLocalRetentionAboveRetention() {
+    var tier = new TierScenario();
+    tier.recovery.configureTopic("cleanup.policy", "compact,delete");
+    assertThat(tier.changeTopic("remote.storage.enable", "true")).isEqualTo(Errors.INVALID_CONFIG);
+    tier.recovery.configureTopic("cleanup.policy", "delete");
+    tier.recovery.configureTopic("retention.bytes", "1000");
+    tier.enableTier();
+
+    assertThat(tier.changeTopic("cleanup.policy", "compact")).isEqualTo(Errors.INVALID_CONFIG);
+    assertThat(tier.changeTopic("local.retention.bytes", "1001")).isEqualTo(Errors.INVALID_CONFIG);
+    assertThat(tier.changeTopic("local.retention.ms", "-1")).isEqualTo(Errors.INVALID_CONFIG);
+    assertThat(tier.changeTopic("local.retention.bytes", "1000")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void ignoresCompactionFromLaterClusterDefault() {
+    var tier = new TierScenario();
+    tier.enableTier();
+    tier.scenario.<IncrementalAlterConfigsResponseData>callClient(
+        callback ->
+            new AdminRequests(tier.scenario.client, 4)
+                .changeConfig(
+                    AdminRequests.ALL_BROKERS, "log.cleanup.policy", "compact", callback));
+
+    assertThat(tier.scenario.cluster.getImage().getTopic("orders").getConfig())
+        .matches(config -> !config.compactionEnabled() && !config.deletionEnabled());
+  }
+
+  @Test
+  void sendsNoRequestForTopicThatIsNotTiered() {
+    var tier = new TierScenario();
+    tier.scenario.produceValues(Scenario.createValues("local", 20));
+    tier.scenario.runForMillis(2000);
+
+    assertThat(tier.store.getObjects()).isEmpty();
+    assertThat(tier.getStatistics(2).requestCounts().values()).containsOnly(0L);
+    assertThat(tier.listOffset(-5).getResult()).isEqualTo(-1);
+    assertThat(tier.listOffset(-6).getResult()).isEqualTo(-1);
+  }
+
+  @Test
+  void storesNoSmallObjectSoonAfterShortLocalRetention() {
+    var tier = new TierScenario();
+    tier.recovery.configureTopic("local.retention.ms", "1000");
+    tier.recovery.configureTopic("remote.storage.enable", "true");
+    tier.scenario.produceValues("first");
+    tier.scenario.runForMillis(20_000);
+
+    assertThat(tier.store.getObjects()).isEmpty();
+    assertThat(tier.getStatistics(1).partitions().pendingBytes()).isPositive();
+  }
+
+  @Test
+  void keepsRemoteRecordsReadableWhileCopyIsDisabled() {
+    var tier = new TierScenario();
+    tier.enableTier();
+    List<String> values = tier.produceRemoteValues("remote", 10);
+    tier.recovery.configureTopic("remote.log.copy.disable", "true");
+    tier.scenario.produceValues("local");
+    tier.scenario.runForMillis(3000);
+
+    assertThat(tier.readValues()).startsWith(values.toArray(String[]::new)).endsWith("local");
+    assertThat(tier.listOffset(-4).getResult()).isEqualTo(10);
+    assertThat(tier.listOffset(-5).getResult()).isEqualTo(9);
+    assertThat(tier.listOffset(-6).getResult()).isEqualTo(10);
+  }
+
+  @Test
+  void deletesRemoteRecordsOnlyAfterConfirmedDisabling() {
+    var tier = new TierScenario();
+    tier.scenario.cluster.stopCheckingHistory();
+    tier.enableTier();
+    tier.produceRemoteValues("remote", 10);
+    tier.recovery.configureTopic("remote.log.copy.disable", "true");
+    tier.scenario.produceValues("local");
+    assertThat(tier.changeTopic("remote.storage.enable", "false")).isEqualTo(Errors.INVALID_CONFIG);
+
+    tier.recovery.configureTopic("remote.log.delete.on.disable", "true");
+    tier.recovery.configureTopic("remote.storage.enable", "false");
+
+    tier.scenario.cluster.waitUntil(
+        "the objects are gone", () -> tier.remote.listObjects().isEmpty());
+    assertThat(tier.readValues()).containsExactly("local");
+  }
+}
