@@ -1,5 +1,7 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.controller.leadership.IsrChanges;
@@ -12,9 +14,10 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Decides ISR proposals in order, with one entry in flight. The requests that arrive meanwhile
+ * Decides ISR proposals with one entry in flight. The requests that arrive meanwhile
  * share the next entry: every broker fetches and applies each entry, and when a rack returns,
- * nearly every leader proposes at once.
+ * nearly every leader proposes at once. Requests for which writes wait go first. Any order is safe,
+ * because each proposal is a compare-and-set, and the cause of a refusal is permanent.
  */
 final class IsrProposalQueue {
   /**
@@ -27,8 +30,9 @@ final class IsrProposalQueue {
   private final DecisionPipeline pipeline;
   private final PartitionTracker tracker;
 
-  /** Bounded by the leadership's limit on open requests. */
-  private final ArrayDeque<Request> requests = new ArrayDeque<>();
+  // Bounded by the leadership's limit on open requests.
+  private final ArrayDeque<Request> urgentRequests = new ArrayDeque<>();
+  private final ArrayDeque<Request> otherRequests = new ArrayDeque<>();
 
   private boolean isEntryInFlight;
 
@@ -38,19 +42,44 @@ final class IsrProposalQueue {
   }
 
   void addRequest(ChangeIsrs changes, Consumer<ControllerResponse> responder) {
-    requests.add(new Request(changes, responder));
+    // Without an entry in flight, both queues are empty.
+    (isEntryInFlight && isUrgent(changes) ? urgentRequests : otherRequests)
+        .add(new Request(changes, responder));
     decideRequests();
   }
 
+  /** Returns whether a proposal removes an ISR member, or belongs to a partition with an ELR. */
+  private boolean isUrgent(ChangeIsrs changes) {
+    for (IsrProposal proposal : changes.proposals()) {
+      PartitionState state = pipeline.getImage().getPartition(proposal.partitionId());
+      if (state != null && (state.elrMask() != 0 || removesMember(proposal, state))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean removesMember(IsrProposal proposal, PartitionState state) {
+    int removedMask = state.isrMask();
+    for (IsrProposal.Member member : proposal.isr()) {
+      removedMask &= ~state.getReplicaBit(member.brokerId());
+    }
+    return removedMask != 0;
+  }
+
+  private boolean hasRequests() {
+    return !urgentRequests.isEmpty() || !otherRequests.isEmpty();
+  }
+
   private void decideRequests() {
-    if (isEntryInFlight || requests.isEmpty()) {
+    if (isEntryInFlight || !hasRequests()) {
       return;
     }
     var changes = new IsrChanges(pipeline.getImage(), tracker::getLeaderCount);
     List<Runnable> responses = new ArrayList<>();
     int proposalCount = 0;
-    while (!requests.isEmpty() && proposalCount < MAX_PROPOSAL_COUNT) {
-      Request request = requests.remove();
+    while (hasRequests() && proposalCount < MAX_PROPOSAL_COUNT) {
+      Request request = (urgentRequests.isEmpty() ? otherRequests : urgentRequests).remove();
       proposalCount += request.changes.proposals().size();
       ControllerResponse response = changes.decideProposals(request.changes);
       responses.add(() -> request.responder.accept(response));

@@ -1,5 +1,8 @@
 package io.quorumlog.controller;
 
+import java.util.stream.IntStream;
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
@@ -154,6 +157,26 @@ class IsrProposalTest {
 
     cluster.waitUntil(
         "another replica leads", 20, () -> cluster.getPartition(partitionId).leaderId() > 1);
+  }
+
+  /** After a rack's loss, every leader also proposes its unchanged ISRs. */
+  @Test
+  void decidesShrinkBeforeProposalsForWhichNoWriteWaits() {
+    List<List<Outcome>> otherOutcomes = new ArrayList<>();
+    List<PartitionId> otherIds =
+        IntStream.range(0, 10).mapToObj(_ -> cluster.createPartition(2, 1, 3)).toList();
+    ScriptedBroker otherLeader = cluster.getBroker(2);
+    for (PartitionId otherId : otherIds) {
+      var fullEntry = Collections.nCopies(8192, otherLeader.createProposal(otherId, 2, 1, 3));
+      otherLeader.<Boolean>startOperation(
+          (session, _) -> session.proposeIsrChanges(fullEntry, otherOutcomes::add));
+    }
+    cluster.waitUntil("the first request is decided", 1000, () -> !otherOutcomes.isEmpty());
+
+    assertThat(sendProposal(leader.createProposal(partitionId, 1, 2))).isEqualTo(Outcome.COMMITTED);
+
+    assertThat(otherOutcomes).hasSizeLessThan(otherIds.size());
+    cluster.waitUntil("all requests are decided", 1000, () -> otherOutcomes.size() == otherIds.size());
   }
 
   private Outcome sendProposal(IsrProposal proposal) {
