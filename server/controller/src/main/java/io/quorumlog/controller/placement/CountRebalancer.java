@@ -32,6 +32,8 @@ final class CountRebalancer {
    */
   private static final List<Double> SIZE_QUANTILES = List.of(0.9, 0.7, 0.5, 0.3, 0.1);
 
+  private static final List<Double> RETRY_TOLERANCE_FACTORS = List.of(0.5, 0.2, 0.0);
+
   private final ClusterModel model;
   private final double tolerance;
 
@@ -78,9 +80,34 @@ final class CountRebalancer {
     List<int[]> separatedAssignments = model.listAssignments();
     boolean wasBalanced = describeImbalances().isEmpty();
     balanceWithSizeLimits();
-    if (wasBalanced && !describeImbalances().isEmpty()) {
-      model.setAssignments(separatedAssignments);
+    if (describeImbalances().isEmpty()) {
+      return;
     }
+    if (wasBalanced) {
+      model.setAssignments(separatedAssignments);
+    } else {
+      retryWithLowerTolerances(separatedAssignments);
+    }
+  }
+
+  /**
+   * Cells and replica counts are corrected only up to the tolerance, which can leave none for the
+   * leaders. Stricter plans copy more, so the first is kept that ends within the tolerance.
+   */
+  private void retryWithLowerTolerances(List<int[]> initialAssignments) {
+    List<int[]> firstAssignments = model.listAssignments();
+    for (double factor : RETRY_TOLERANCE_FACTORS) {
+      model.setAssignments(initialAssignments);
+      new CountRebalancer(model, factor * tolerance).balanceWithSizeLimits();
+      if (describeImbalances().isEmpty()) {
+        // A repeated rebalance must move nothing.
+        balanceUntilStable();
+        if (describeImbalances().isEmpty()) {
+          return;
+        }
+      }
+    }
+    model.setAssignments(firstAssignments);
   }
 
   /**

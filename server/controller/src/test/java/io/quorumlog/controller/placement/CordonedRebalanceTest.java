@@ -80,20 +80,17 @@ class CordonedRebalanceTest {
   }
 
   @Test
-  @ExpectedToFail("a cell's share counts the replicas of its cordoned brokers, not their leaders")
   void balancesCellWhoseCordonedBrokerMostlyFollows() {
     assertThat(rebalanceTwoCells(TOLERANCE)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("leader replicas are exchanged only between two brokers at a time")
   void balancesLeadersIfNoPairOfBrokersCanExchangeReplicas() {
     assertThat(rebalanceTwoRacks(TOLERANCE)).isEmpty();
   }
 
-  /** Proves that the two layouts above have a solution. */
   @Test
-  void findsMissedLayoutsWithLowerTolerance() {
+  void balancesTheSameLayoutsWithLowerTolerance() {
     assertThat(rebalanceTwoCells(0.02)).isEmpty();
     assertThat(rebalanceTwoRacks(0.02)).isEmpty();
   }
