@@ -33,4 +33,5 @@ That cluster delays writes by seconds without any move, and eight moves per seco
 may not help: each leader change probably makes the clients refresh all their metadata. Not moving at all would keep a cluster overloaded if its layout is the cause, and a
 waiting period would only postpone the delay. Fewer and larger batches are untried.
 
-`BalancerLimitsTest.addsNoCopiesToOverloadOfColdCluster` is expected to fail. It shows the added work, and not the latency, because its model has no CPU limit.
+**Second fix.** That guess about waiting ignored that much of a cold broker's overload is its compiler, which ends. A late broker now takes part in no such move during its first two minutes.
+`BalancerLimitsTest.addsNoCopiesToOverloadOfColdCluster` shows that no work is added. It cannot show the latency, because its model has no CPU limit.

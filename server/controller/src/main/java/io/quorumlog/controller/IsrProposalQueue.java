@@ -1,23 +1,23 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.metadata.PartitionState;
-import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.controller.leadership.IsrChanges;
 import io.quorumlog.controller.leadership.PartitionTracker;
+import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.message.ControllerRequest.ChangeIsrs;
 import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Decides ISR proposals with one entry in flight. The requests that arrive meanwhile
- * share the next entry: every broker fetches and applies each entry, and when a rack returns,
- * nearly every leader proposes at once. Requests for which writes wait go first. Any order is safe,
- * because each proposal is a compare-and-set, and the cause of a refusal is permanent.
+ * Decides ISR proposals with one entry in flight. The requests that arrive meanwhile share the next
+ * entry: every broker fetches and applies each entry, and when a rack returns, nearly every leader
+ * proposes at once. Requests for which writes wait go first. Any order is safe, because each
+ * proposal is a compare-and-set, and the cause of a refusal is permanent.
  */
 final class IsrProposalQueue {
   /**

@@ -1,8 +1,5 @@
 package io.quorumlog.controller;
 
-import java.util.stream.IntStream;
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
@@ -12,7 +9,10 @@ import io.quorumlog.controllerclient.LocalReplicas;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.PartitionState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -176,7 +176,8 @@ class IsrProposalTest {
     assertThat(sendProposal(leader.createProposal(partitionId, 1, 2))).isEqualTo(Outcome.COMMITTED);
 
     assertThat(otherOutcomes).hasSizeLessThan(otherIds.size());
-    cluster.waitUntil("all requests are decided", 1000, () -> otherOutcomes.size() == otherIds.size());
+    cluster.waitUntil(
+        "all requests are decided", 1000, () -> otherOutcomes.size() == otherIds.size());
   }
 
   private Outcome sendProposal(IsrProposal proposal) {

@@ -55,6 +55,11 @@ public final class Balancer {
   /** Planned copies outlast a pause of this many intervals, so that their topics move only once. */
   private static final int MAX_HELD_INTERVAL_COUNT = 12;
 
+  /** The intervals after its start for which a broker short of CPU is still compiling its code. */
+  private static final int WARM_UP_INTERVAL_COUNT = 24;
+
+  private static final int MAX_MOVE_COUNT_PER_LATE_BROKER = 4;
+
   private static final int MAX_RECENT_CHANGE_COUNT = 200;
 
   private record Incarnation(long brokerEpoch, BrokerRegistration.State state, long sinceNanos) {}
@@ -66,6 +71,7 @@ public final class Balancer {
   private final long backlogNanos;
 
   private final long settlingNanos;
+  private final long warmUpNanos;
 
   private final int minLoad;
   private final LoadHistory history = new LoadHistory();
@@ -87,6 +93,7 @@ public final class Balancer {
     long intervalNanos = settings.get(LoadReport.INTERVAL).toNanos();
     backlogNanos = LoadReport.getLifetimeNanos(settings);
     settlingNanos = SETTLING_INTERVAL_COUNT * intervalNanos;
+    warmUpNanos = WARM_UP_INTERVAL_COUNT * intervalNanos;
     minLoad = settings.get(MIN_LOAD);
     hysteresis = new Hysteresis(intervalNanos);
     queue = new MoveQueue(intervalNanos);
@@ -121,7 +128,24 @@ public final class Balancer {
         blockedPlanCount == 0
             && findChangedBrokers(image).isEmpty()
             && image.getSlowBrokerIds().isEmpty();
-    return queue.pollMoves(image, lateBrokerIds, allowsCopies, nowNanos, periodNanos);
+    return queue.pollMoves(
+        image,
+        brokerId ->
+            lateBrokerIds.contains(brokerId)
+                ? getMoveLimitOfLateBroker(brokerId, nowNanos)
+                : Integer.MAX_VALUE,
+        allowsCopies,
+        nowNanos,
+        periodNanos);
+  }
+
+  /**
+   * A broker that has just started is late while it compiles its code, and each move adds to that
+   * work. Later the limit is above 0, because a scattered layout can itself be the overload's
+   * cause.
+   */
+  private int getMoveLimitOfLateBroker(int brokerId, long nowNanos) {
+    return hasChangedWithin(brokerId, warmUpNanos, nowNanos) ? 0 : MAX_MOVE_COUNT_PER_LATE_BROKER;
   }
 
   /** Returns whether cells must be stored, and the brokers have not changed since the last plan. */
@@ -258,8 +282,12 @@ public final class Balancer {
   }
 
   private boolean isSettling(int brokerId, long nowNanos) {
+    return hasChangedWithin(brokerId, settlingNanos, nowNanos);
+  }
+
+  private boolean hasChangedWithin(int brokerId, long periodNanos, long nowNanos) {
     Incarnation incarnation = incarnations.get(brokerId);
-    return incarnation == null || nowNanos - incarnation.sinceNanos < settlingNanos;
+    return incarnation == null || nowNanos - incarnation.sinceNanos < periodNanos;
   }
 
   private List<BrokerRegistration> findChangedBrokers(ClusterImage image) {

@@ -12,9 +12,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,9 +24,6 @@ import java.util.stream.Stream;
  */
 final class MoveQueue {
   private static final int MAX_RUNNING_COUNT_PER_BROKER = 64;
-
-  /** Above 0, because a scattered layout can itself be what overloads the brokers. */
-  private static final int MAX_RUNNING_COUNT_PER_LATE_BROKER = 4;
 
   /**
    * Moves start in this many batches per interval, as each makes clients refresh their metadata.
@@ -115,12 +112,13 @@ final class MoveQueue {
    * the copy rate. A move waits while its partition recovers, and is dropped if another has
    * replaced it.
    *
-   * @param lateBrokerIds the overloaded brokers, which take part in few moves that are not urgent
+   * @param moveLimits maps a broker id to the count of its running moves from which only urgent
+   *     ones start
    * @param periodNanos the time until the next call
    */
   List<QueuedMove> pollMoves(
       ClusterImage image,
-      Set<Integer> lateBrokerIds,
+      IntUnaryOperator moveLimits,
       boolean allowsCopies,
       long nowNanos,
       long periodNanos) {
@@ -130,9 +128,7 @@ final class MoveQueue {
     Map<Integer, Integer> participantCounts = new HashMap<>();
     startedMoves.values().forEach(started -> countParticipants(started.queued, participantCounts));
     IntPredicate isAtLimit =
-        brokerId ->
-            lateBrokerIds.contains(brokerId)
-                && participantCounts.getOrDefault(brokerId, 0) >= MAX_RUNNING_COUNT_PER_LATE_BROKER;
+        brokerId -> participantCounts.getOrDefault(brokerId, 0) >= moveLimits.applyAsInt(brokerId);
     List<QueuedMove> released = new ArrayList<>();
     for (boolean isUrgent : new boolean[] {true, false}) {
       Iterator<QueuedMove> waiting = (isUrgent ? urgentMoves : otherMoves).values().iterator();

@@ -23,7 +23,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two applications start out scattered over two cells, so the balancer has reason to move. */
 class BalancerLimitsTest {
@@ -69,7 +68,8 @@ class BalancerLimitsTest {
   void limitsRunningMovesOfLateBrokers() {
     cluster.getImage().getBrokers().forEach(broker -> cluster.lateBrokerIds.add(broker.brokerId()));
 
-    for (int second = 0; second < 60; second++) {
+    // Moves begin once the brokers have had two minutes to compile their code.
+    for (int second = 0; second < 180; second++) {
       cluster.runForSeconds(1);
       ClusterImage image = cluster.getImage();
       for (int brokerId : cluster.lateBrokerIds) {
@@ -86,7 +86,6 @@ class BalancerLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("the scattered layout may be what overloads the brokers, so moves continue")
   void addsNoCopiesToOverloadOfColdCluster() {
     cluster.getImage().getBrokers().forEach(broker -> cluster.lateBrokerIds.add(broker.brokerId()));
 
