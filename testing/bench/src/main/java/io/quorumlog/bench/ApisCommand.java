@@ -67,7 +67,7 @@ final class ApisCommand implements Callable<Integer> {
       try (var client = new ClusterClient(servers);
           var administrator = new TopicAdministrator(servers, workload);
           Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", servers))) {
-        administrator.createTopics(topics.getTopics());
+        administrator.createTopics(topics.getTopics(), /* mayExist= */ true);
         TopicAdministrator.waitUntilWritable(topics, client);
         return timeCalls(new ApiCalls(servers, admin, client, topics, groupCount));
       }

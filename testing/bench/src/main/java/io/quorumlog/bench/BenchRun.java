@@ -115,7 +115,7 @@ final class BenchRun {
       administrator.createTopics(
           Stream.concat(stock.plan.listOwnTopics().stream(), lean.plan.listOwnTopics().stream())
               .toList(),
-          options.usesExistingTopics);
+          options.usesExistingTopics || !clusterOptions.isAttached());
       TopicAdministrator.waitUntilWritable(
           new TopicSet(
               Stream.concat(stock.topics.getTopics().stream(), lean.topics.getTopics().stream())

@@ -82,7 +82,7 @@ final class ReplayCommand implements Callable<Integer> {
           var administrator = new TopicAdministrator(servers, workload);
           var probe = new LatencyProbe(servers, topics.getNames().getLast(), workload);
           var threads = Executors.newCachedThreadPool()) {
-        administrator.createTopics(topics.getTopics());
+        administrator.createTopics(topics.getTopics(), /* mayExist= */ true);
         TopicAdministrator.waitUntilWritable(topics, client);
         NodeEntry broker = cluster.readManifest().listNodes(NodeRole.BROKER).getFirst();
         var topic =

@@ -61,6 +61,7 @@ final class TopicAdministrator implements AutoCloseable {
     createTopics(topics, false);
   }
 
+  /** On a new cluster, a topic exists if Kafka's controller has timed out and created it anyway. */
   void createTopics(List<TopicSet.Topic> topics, boolean mayExist) throws InterruptedException {
     Map<String, String> config =
         new HashMap<>(

@@ -91,7 +91,7 @@ final class TransactionsCommand implements Callable<Integer> {
       String servers = clusterOptions.getBootstrapServers(cluster);
       try (var client = new ClusterClient(servers);
           var administrator = new TopicAdministrator(servers, workload)) {
-        administrator.createTopics(topics.getTopics());
+        administrator.createTopics(topics.getTopics(), /* mayExist= */ true);
         TopicAdministrator.waitUntilWritable(topics, client);
       } catch (TimeoutException e) {
         throw new StartupException("cannot create the topics: " + e.getMessage(), e);
