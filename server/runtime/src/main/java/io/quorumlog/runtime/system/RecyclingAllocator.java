@@ -28,6 +28,12 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
 
   private static final int MIN_BLOCK_BYTES = 256;
 
+  /** With the JDK's TLS engine, each sent record takes two heap buffers of up to this size. */
+  private static final int TLS_ARRAY_BYTES = 33 << 10;
+
+  private static final int MIN_TLS_RECORD_BYTES = 12 << 10;
+  private static final int MAX_TLS_ARRAY_COUNT = 4;
+
   private final Consumer<Runnable> sweepScheduler;
 
   /** The free blocks by the logarithm of their size, least recently used first. */
@@ -35,6 +41,9 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
       Stream.generate(() -> new ArrayDeque<Block>(0))
           .limit(getSizeClass(MAX_BLOCK_BYTES) + 1L)
           .toList();
+
+  /** The free arrays of {@link #TLS_ARRAY_BYTES}. */
+  private final ArrayDeque<byte[]> tlsArrays = new ArrayDeque<>(0);
 
   private final long maxCachedBytes;
   private int cachedBytes;
@@ -67,7 +76,11 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
 
   @Override
   protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
-    return new UnpooledHeapByteBuf(this, initialCapacity, maxCapacity);
+    return initialCapacity >= MIN_TLS_RECORD_BYTES
+            && initialCapacity <= TLS_ARRAY_BYTES
+            && maxCapacity >= TLS_ARRAY_BYTES
+        ? new TlsRecordBuffer(this, maxCapacity)
+        : new UnpooledHeapByteBuf(this, initialCapacity, maxCapacity);
   }
 
   /** The capacity is that of the whole block, because memory limits count capacities. */
@@ -116,6 +129,16 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
     return true;
   }
 
+  private synchronized byte @Nullable [] pollTlsArray() {
+    return tlsArrays.pollLast();
+  }
+
+  private synchronized void offerTlsArray(byte[] array) {
+    if (tlsArrays.size() < MAX_TLS_ARRAY_COUNT) {
+      tlsArrays.addLast(array);
+    }
+  }
+
   private void scheduleSweepIfLarge() {
     if (!sweepScheduled && cachedBytes > MAX_UNSWEPT_BYTES) {
       sweepScheduled = true;
@@ -155,6 +178,26 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
     public void clean() {
       if (!offerBlock(this)) {
         memory.clean();
+      }
+    }
+  }
+
+  private static final class TlsRecordBuffer extends UnpooledHeapByteBuf {
+    TlsRecordBuffer(RecyclingAllocator allocator, int maxCapacity) {
+      super(allocator, TLS_ARRAY_BYTES, maxCapacity);
+    }
+
+    @Override
+    protected byte[] allocateArray(int sizeBytes) {
+      byte[] array =
+          sizeBytes == TLS_ARRAY_BYTES ? ((RecyclingAllocator) alloc()).pollTlsArray() : null;
+      return array != null ? array : new byte[sizeBytes];
+    }
+
+    @Override
+    protected void freeArray(byte[] array) {
+      if (array.length == TLS_ARRAY_BYTES) {
+        ((RecyclingAllocator) alloc()).offerTlsArray(array);
       }
     }
   }
