@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * that has the socket.
  */
 final class FrameAssembler {
+  @FunctionalInterface
+  interface Sink {
+    /** Takes ownership of {@code input}, which is exactly one frame if {@code isWholeFrame}. */
+    void passInput(ByteBuf input, boolean isWholeFrame);
+  }
+
   private final IntFunction<@Nullable ByteBuf> allocator;
-  private final Consumer<ByteBuf> sink;
+  private final Sink sink;
   private @Nullable ByteBuf frame;
 
   /** The bytes until the next length prefix. */
@@ -23,9 +29,8 @@ final class FrameAssembler {
 
   /**
    * @param allocator returns a buffer for a frame of the given size, or null to pass its reads on
-   * @param sink takes ownership of each buffer
    */
-  FrameAssembler(IntFunction<@Nullable ByteBuf> allocator, Consumer<ByteBuf> sink) {
+  FrameAssembler(IntFunction<@Nullable ByteBuf> allocator, Sink sink) {
     this.allocator = allocator;
     this.sink = sink;
   }
@@ -50,7 +55,7 @@ final class FrameAssembler {
       }
     }
     if (input.isReadable()) {
-      sink.accept(input);
+      sink.passInput(input, false);
     } else {
       input.release();
     }
@@ -61,7 +66,7 @@ final class FrameAssembler {
     ByteBuf received = frame;
     if (received != null) {
       frame = null;
-      sink.accept(received);
+      sink.passInput(received, remainingBytes == 0);
     }
   }
 

@@ -63,20 +63,31 @@ public final class FrameChecksum {
     return allParts;
   }
 
+  /** Returns whether the payload of {@code frame}, which starts with its length, is intact. */
+  static boolean hasIntactPayload(ByteBuf frame) {
+    return matchesChecksum(frame, frame.readerIndex() + HEADER_BYTES);
+  }
+
   /**
    * Reduces {@code frame}, whose length has been read, to its payload.
    *
+   * @param isVerified whether {@link #hasIntactPayload} has accepted the frame
    * @throws MalformedMessageException if the payload's checksum is missing or does not match
    */
-  static void removeChecksum(ByteBuf frame) {
+  static void removeChecksum(ByteBuf frame, boolean isVerified) {
     int endIndex = frame.writerIndex() - SIZE_BYTES;
     int startIndex = frame.readerIndex() + SIZE_BYTES;
-    if (endIndex < startIndex
-        || frame.getInt(endIndex) != computeChecksum(frame, startIndex, endIndex)) {
+    if (!isVerified && !matchesChecksum(frame, startIndex)) {
       throw new MalformedMessageException(
           "a frame of %d bytes has a wrong checksum".formatted(frame.readableBytes()));
     }
     frame.setIndex(startIndex, endIndex);
+  }
+
+  private static boolean matchesChecksum(ByteBuf frame, int payloadIndex) {
+    int endIndex = frame.writerIndex() - SIZE_BYTES;
+    return endIndex >= payloadIndex
+        && frame.getInt(endIndex) == computeChecksum(frame, payloadIndex, endIndex);
   }
 
   static void setHeader(ByteBuf buffer, int headerIndex, int payloadBytes) {

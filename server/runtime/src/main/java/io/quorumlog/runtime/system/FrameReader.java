@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * claimed length.
  */
 final class FrameReader {
+  private record Input(ByteBuf bytes, boolean isVerifiedFrame) {}
+
   private static final int MAX_SPARE_BYTES = 64 << 10;
 
   private final ByteBufAllocator allocator;
@@ -26,12 +28,15 @@ final class FrameReader {
   private @Nullable ByteBuf buffer;
 
   /** Assembled frames, and what follows them, while {@link #buffer} starts with a whole frame. */
-  private final ArrayDeque<ByteBuf> laterInputs = new ArrayDeque<>(0);
+  private final ArrayDeque<Input> laterInputs = new ArrayDeque<>(0);
 
   /**
    * Whether {@link #buffer} is a socket read buffer, which is too large to keep for a few bytes.
    */
   private boolean borrowed;
+
+  /** Whether the socket's thread has verified the checksum of the next frame. */
+  private boolean isFrameVerified;
 
   /** A peer that has sent a frame of this size gets as much memory for its next one at once. */
   private int lastFrameBytes;
@@ -46,20 +51,22 @@ final class FrameReader {
    * Takes ownership of {@code input}.
    *
    * @param admitted whether the handler lets the rest of the current frame be read
+   * @param isVerifiedFrame whether {@code input} is exactly one frame, with an intact payload
    */
-  void append(ByteBuf input, boolean admitted) {
+  void append(ByteBuf input, boolean admitted, boolean isVerifiedFrame) {
     lastFrameBytes = admitted ? lastFrameBytes : 0;
     if (!laterInputs.isEmpty() || (input.readableBytes() > MAX_SPARE_BYTES && hasWholeFrame())) {
-      laterInputs.add(input);
+      laterInputs.add(new Input(input, isVerifiedFrame));
     } else {
-      mergeInput(input);
+      mergeInput(input, isVerifiedFrame);
     }
   }
 
-  private void mergeInput(ByteBuf input) {
+  private void mergeInput(ByteBuf input, boolean isVerifiedFrame) {
     if (buffer == null || !buffer.isReadable()) {
       ReferenceCountUtil.release(buffer);
       buffer = input;
+      isFrameVerified = isVerifiedFrame;
       borrowed = input.capacity() <= MAX_SPARE_BYTES;
       return;
     }
@@ -89,7 +96,7 @@ final class FrameReader {
 
   private int sumOverBuffers(ToIntFunction<ByteBuf> measure) {
     return (buffer == null ? 0 : measure.applyAsInt(buffer))
-        + (laterInputs.isEmpty() ? 0 : laterInputs.stream().mapToInt(measure).sum());
+        + (laterInputs.isEmpty() ? 0 : laterInputs.stream().map(Input::bytes).mapToInt(measure).sum());
   }
 
   private boolean hasWholeFrame() {
@@ -132,12 +139,14 @@ final class FrameReader {
     int writerIndex = frames.writerIndex();
     frames.writerIndex(frameEndIndex);
     if (hasChecksums) {
-      FrameChecksum.removeChecksum(frames);
+      FrameChecksum.removeChecksum(frames, isFrameVerified);
+      isFrameVerified = false;
     }
     handler.handleFrame(frames);
     frames.setIndex(frameEndIndex, writerIndex);
     while (!laterInputs.isEmpty() && !hasWholeFrame()) {
-      mergeInput(laterInputs.remove());
+      Input next = laterInputs.remove();
+      mergeInput(next.bytes(), next.isVerifiedFrame());
     }
   }
 
@@ -156,7 +165,7 @@ final class FrameReader {
 
   void release() {
     while (!laterInputs.isEmpty()) {
-      laterInputs.remove().release();
+      laterInputs.remove().bytes().release();
     }
     if (buffer != null) {
       buffer.release();

@@ -270,15 +270,18 @@ final class MovableChannel extends ChannelDuplexHandler {
     }
   }
 
-  private void passInput(ByteBuf input) {
+  private void passInput(ByteBuf input, boolean isWholeFrame) {
     if (isOnOwner()) {
-      connection.receiveInput(input);
+      connection.receiveInput(input, false);
       return;
     }
+    // The frame is still in this core's cache. The owner checks a damaged one again, and reports it.
+    boolean isVerified =
+        isWholeFrame && !connection.isClient() && FrameChecksum.hasIntactPayload(input);
     queuedReadCount.incrementAndGet();
     owner.queuedReadCount.incrementAndGet();
     updateAutoRead();
-    owner.execute(() -> takeQueuedRead(input));
+    owner.execute(() -> takeQueuedRead(input, isVerified));
   }
 
   @Override
@@ -317,13 +320,13 @@ final class MovableChannel extends ChannelDuplexHandler {
     }
   }
 
-  private void takeQueuedRead(ByteBuf input) {
+  private void takeQueuedRead(ByteBuf input, boolean isVerified) {
     int remainingCount = queuedReadCount.decrementAndGet();
     owner.queuedReadCount.decrementAndGet();
     if (remainingCount == 0 && readQueueFull) {
       requestAutoReadUpdate();
     }
-    connection.receiveInput(input);
+    connection.receiveInput(input, isVerified);
   }
 
   private void requestAutoReadUpdate() {

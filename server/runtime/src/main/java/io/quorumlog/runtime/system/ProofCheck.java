@@ -34,7 +34,7 @@ final class ProofCheck extends HandshakeStep {
     loop.runtime.getAcceptor().removeUnauthenticated(channel);
     SystemConnection connection = binding.adoptChannel(channel);
     if (connection != null && surplus.isReadable()) {
-      connection.receiveInput(surplus.retain());
+      connection.receiveInput(surplus.retain(), /* isVerifiedFrame= */ false);
     }
   }
 }

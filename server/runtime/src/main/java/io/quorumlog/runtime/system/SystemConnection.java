@@ -39,6 +39,9 @@ final class SystemConnection implements Connection {
   /** Writing this much takes the loop ten times as long as a hand-off to a network thread. */
   private static final int MIN_BULK_FRAME_BYTES = 512 * 1024;
 
+  /** The same for a frame that must also be assembled or checksummed. */
+  private static final int MIN_CHECKED_BULK_FRAME_BYTES = 128 * 1024;
+
   private static final WriteBufferWaterMark WATERMARK =
       new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
 
@@ -141,8 +144,8 @@ final class SystemConnection implements Connection {
   }
 
   /** Takes ownership of {@code input}, and delivers the frames that it completes. */
-  void receiveInput(ByteBuf input) {
-    reader.append(input, readEnabled);
+  void receiveInput(ByteBuf input, boolean isVerifiedFrame) {
+    reader.append(input, readEnabled, isVerifiedFrame);
     if (!isClient) {
       loop.runFailStop(deliveryTask);
     } else if (deliveryPostponed) {
@@ -221,8 +224,7 @@ final class SystemConnection implements Connection {
       return;
     }
     FrameChecksum.setHeader(buffer, headerIndex, frame.getSizeBytes() - payloadIndex);
-    if (frame.getSizeBytes() >= MIN_BULK_FRAME_BYTES / 2) {
-      // The checksum and the peer's input move too, so a smaller frame is worth the hand-off.
+    if (frame.getSizeBytes() >= MIN_CHECKED_BULK_FRAME_BYTES) {
       target.recordBulkFrame();
     }
     output = null;
@@ -493,6 +495,9 @@ final class SystemConnection implements Connection {
         return;
       }
       Objects.requireNonNull(channel).assemblyBudget.releaseBytes(sizeBytes);
+      if (sizeBytes >= MIN_CHECKED_BULK_FRAME_BYTES) {
+        channel.recordBulkFrame();
+      }
     }
     isFrameAnnounced = false;
     reader.deliverFrame(getHandler());

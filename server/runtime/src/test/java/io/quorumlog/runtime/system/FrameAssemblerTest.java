@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -28,7 +29,7 @@ class FrameAssemblerTest {
   @Test
   void passesLargeFrameAsOneBuffer() {
     List<Integer> sizes = new ArrayList<>();
-    var assembler = new FrameAssembler(Unpooled::buffer, input -> sizes.add(input.readableBytes()));
+    var assembler = new FrameAssembler(Unpooled::buffer, (input, _) -> sizes.add(input.readableBytes()));
     ByteBuf stream = Unpooled.buffer().writeInt(6).writeZero(6).writeInt(996).writeZero(996);
     while (stream.isReadable()) {
       assembler.addInput(stream.readBytes(101));
@@ -53,7 +54,7 @@ class FrameAssemblerTest {
       var assembler =
           new FrameAssembler(
               sizeBytes -> random.nextInt(5) == 0 ? null : allocator.directBuffer(sizeBytes),
-              input -> reader.append(input, true));
+              (input, _) -> reader.append(input, true, false));
       deliveredFrames.clear();
       while (stream.isReadable()) {
         int sizeBytes =
@@ -70,5 +71,25 @@ class FrameAssemblerTest {
       assertThat(deliveredFrames).as("seed=%d", seed).containsExactlyElementsOf(frames);
       assertThat(allocator.metric().usedDirectMemory()).isZero();
     }
+  }
+
+  @Test
+  void checksTheFrameAfterOneThatWasVerified() {
+    var reader =
+        new FrameReader(UnpooledByteBufAllocator.DEFAULT, 1 << 20, /* hasChecksums= */ true);
+    for (boolean isVerified : List.of(true, false)) {
+      ByteBuf frame = Unpooled.buffer();
+      FrameChecksum.writeFrame(frame, output -> output.writeLong(7));
+      assertThat(FrameChecksum.hasIntactPayload(frame)).isTrue();
+      if (!isVerified) {
+        assertThat(FrameChecksum.hasIntactPayload(frame.setByte(10, 1))).isFalse();
+      }
+      reader.append(frame, true, isVerified);
+    }
+
+    reader.deliverFrame(handler);
+
+    assertThatThrownBy(() -> reader.deliverFrame(handler)).hasMessageContaining("wrong checksum");
+    assertThat(deliveredFrames).hasSize(1);
   }
 }
