@@ -76,6 +76,7 @@ public final class ProduceHandler {
   private final DeferredBatches deferredBatches;
   private final RetryComparisons retryComparisons;
   private final BatchValidator validator = new BatchValidator();
+  private final DecompressionBudget decompressionBudget = new DecompressionBudget();
   private final int brokerId;
   private final int inlineDecompressionBytes;
 
@@ -332,11 +333,14 @@ public final class ProduceHandler {
     if (compressionId == 0) {
       return validator.checkRecords(batch, Long.MAX_VALUE);
     }
+    long startNanos = loop.getNanos();
     if ((loadedCodecMask & (1 << compressionId)) == 0
+        || !decompressionBudget.isAvailable(startNanos)
         || batch.limit() > remainingInlineBytes / EXPECTED_COMPRESSION_RATIO) {
       return null;
     }
     Validation validation = validator.checkRecords(batch, remainingInlineBytes);
+    decompressionBudget.chargeTime(startNanos, loop.getNanos());
     remainingInlineBytes =
         validation instanceof Valid ? remainingInlineBytes - validator.getScannedBytes() : 0;
     return validation;
