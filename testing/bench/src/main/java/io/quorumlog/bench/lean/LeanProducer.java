@@ -97,8 +97,8 @@ final class LeanProducer {
             1,
             Math.min(
                     MAX_OUTSTANDING_REQUEST_COUNT * traffic.workload.batchBytes(),
-                    MAX_REQUEST_BYTES / 2)
-                / traffic.workload.maxRecordBytes());
+                    MAX_REQUEST_BYTES - ProduceRequests.BATCH_OVERHEAD_BYTES)
+                / (traffic.workload.maxRecordBytes() + ProduceRequests.RECORD_OVERHEAD_BYTES));
     partitions = new Partition[traffic.topics.getPartitionCount()];
   }
 
