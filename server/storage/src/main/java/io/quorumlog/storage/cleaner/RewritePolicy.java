@@ -60,11 +60,25 @@ final class RewritePolicy {
    */
   private static final long IDLE_ALLOWANCE_PERIOD_MILLIS = TimeUnit.HOURS.toMillis(1);
 
+  /**
+   * While a store grows faster than the cleaner could copy, it tolerates the dead bytes of this
+   * time. Retention deletes their neighbors within moments, so copying those would be in vain.
+   */
+  private static final long TURNOVER_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+  private static final double RATE_WINDOW_MILLIS = 5_000;
+
   private final SegmentUsage usage;
   private final int minDeadPercent;
   private final int segmentBytes;
   private final int mergeThreshold;
   private final long checkpointBytes;
+  private final long cleanerBytesPerSecond;
+
+  /** What checkpoints have stored, with a weight that decays in {@link #RATE_WINDOW_MILLIS}. */
+  private double recentBytes;
+
+  private boolean hasPostponedRewrite;
 
   /**
    * What {@link #MAX_WRITE_AMPLIFICATION} leaves for merges, after the rewrites that free space.
@@ -82,9 +96,18 @@ final class RewritePolicy {
     this.segmentBytes = settings.get(StorageSettings.SEGMENT_BYTES);
     this.mergeThreshold = settings.get(StorageSettings.SEGMENT_MERGE_THRESHOLD);
     this.checkpointBytes = settings.get(StorageSettings.CHECKPOINT_BYTES);
+    this.cleanerBytesPerSecond = settings.get(StorageSettings.CLEANER_BYTES_PER_SECOND);
+  }
+
+  /** Returns whether a rewrite waits for a checkpoint that shows a lower rate of writes. */
+  boolean hasPostponedRewrite() {
+    return hasPostponedRewrite;
   }
 
   void recordCheckpoint(CheckpointCost cost) {
+    hasPostponedRewrite = false;
+    recentBytes =
+        cost.storedBytes() + recentBytes * Math.exp(-cost.elapsedMillis() / RATE_WINDOW_MILLIS);
     long unusedBytes = (long) (MAX_WRITE_AMPLIFICATION * cost.storedBytes()) - cost.writtenBytes();
     long idleBytes = checkpointBytes * cost.elapsedMillis() / IDLE_ALLOWANCE_PERIOD_MILLIS;
     creditBytes =
@@ -178,10 +201,12 @@ final class RewritePolicy {
       return List.of();
     }
     long liveBytes = usage.getLiveBytes(segments.get(bestIndex));
-    if (liveBytes > 0
-        && urgency == Urgency.NORMAL
-        && 100 * reclaimableBytes < MIN_STORE_DEAD_PERCENT * storeBytes) {
-      return List.of();
+    if (liveBytes > 0 && urgency == Urgency.NORMAL) {
+      boolean isWorthCopying = 100 * reclaimableBytes >= MIN_STORE_DEAD_PERCENT * storeBytes;
+      hasPostponedRewrite = isWorthCopying && reclaimableBytes < getToleratedDeadBytes();
+      if (!isWorthCopying || hasPostponedRewrite) {
+        return List.of();
+      }
     }
     int endIndex = bestIndex + 1;
     while (liveBytes > 0 && endIndex < Math.min(segments.size(), bestIndex + MAX_INPUT_COUNT)) {
@@ -233,6 +258,13 @@ final class RewritePolicy {
       }
     }
     return List.copyOf(best);
+  }
+
+  private double getToleratedDeadBytes() {
+    double bytesPerMilli = recentBytes / RATE_WINDOW_MILLIS;
+    return bytesPerMilli * TimeUnit.SECONDS.toMillis(1) > cleanerBytesPerSecond
+        ? bytesPerMilli * TURNOVER_MILLIS
+        : 0;
   }
 
   private double getDeadPercent(Segment segment) {

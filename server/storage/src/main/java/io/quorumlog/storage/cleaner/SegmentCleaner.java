@@ -180,6 +180,7 @@ public final class SegmentCleaner {
       hasChanges |= context.usage().hasFailedSegments();
       growthBytes = recordGrowth(growthBytes);
       JobKind kind = selectJob(usableBytes);
+      hasChanges |= policy.hasPostponedRewrite();
       CleanerJob job = kind == null ? null : jobs.get(kind);
       if (job != null) {
         long jobBytes = job.runStep(stepBytes);

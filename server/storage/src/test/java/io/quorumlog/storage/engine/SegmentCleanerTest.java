@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.storage.PartitionLog;
@@ -29,6 +30,26 @@ class SegmentCleanerTest {
     assertThat(sumSegmentBytes()).isLessThan(initialBytes / 3);
     harness.restartAfterPowerLoss();
     harness.assertContents(0, retainedBatches);
+  }
+
+  @Test
+  void copiesNothingWhileRetentionFollowsFastWritesAndCleansUpAfterThem() {
+    harness.setValue(StorageSettings.CLEANER_BYTES_PER_SECOND, 100_000);
+    harness.startStore();
+    for (int round = 0; round < 100; round++) {
+      for (int partitionIndex = 0; partitionIndex < 2; partitionIndex++) {
+        harness.appendSynced(partitionIndex, 1, 140_000);
+        harness.openLog(partitionIndex).advanceHighWatermark(Long.MAX_VALUE);
+        harness.openLog(partitionIndex).advanceStartOffset(round - 10 * (1 + partitionIndex));
+      }
+      harness.simulator.runFor(Duration.ofMillis(200));
+    }
+    assertThat(harness.simulator.getEventCount("storage.segments_rewritten")).isZero();
+
+    harness.store.deleteLog(StoreHarness.getPartitionId(0));
+    harness.simulator.runFor(Duration.ofMinutes(2));
+
+    assertThat(sumSegmentBytes()).isLessThan(22 * 150_000);
   }
 
   @Test
