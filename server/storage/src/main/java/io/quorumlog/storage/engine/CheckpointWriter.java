@@ -307,6 +307,9 @@ final class CheckpointWriter {
     var openSegments = new OpenSegmentUsage(walCache == null ? List.of() : frames);
     try (OpenFiles files = new OpenFiles(disk)) {
       FrameReader reader = new FrameReader(files, readBuffer, walCache);
+      if (writtenBytes > window.capacity()) {
+        reader.expectSeveralPasses();
+      }
       BatchMover.DamageHandler damageHandler =
           (partitionId, log, tailIndex, cause) -> {
             log.markUnreadable(partitionId, log.tail.getEndOffset(tailIndex) - 1, cause);

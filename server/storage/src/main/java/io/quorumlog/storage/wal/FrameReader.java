@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class FrameReader {
   private static final int HEAP_PIECE_BYTES = 64 * 1024;
 
-  /** Smaller ranges share their reads, so the cache would save them little. */
+  /** Smaller ranges share their reads, so the cache saves them little in a single pass. */
   private static final int MIN_CACHED_RANGE_BYTES = 8 * 1024;
 
   private final WalBuffer.@Nullable Snapshot cache;
@@ -25,6 +25,7 @@ public final class FrameReader {
   private final WalSector sectors;
   private final ReferenceReader references;
 
+  private int minCachedRangeBytes = MIN_CACHED_RANGE_BYTES;
   private int bufferGeneration;
   private String bufferFileName = "";
   private long bufferFileOffset;
@@ -41,6 +42,11 @@ public final class FrameReader {
     this.buffer = buffer;
     this.sectors = new WalSector(buffer);
     this.references = new ReferenceReader(files);
+  }
+
+  /** Uses the cache for small ranges too, whose sectors each pass would read and verify again. */
+  public void expectSeveralPasses() {
+    minCachedRangeBytes = 0;
   }
 
   /**
@@ -63,7 +69,7 @@ public final class FrameReader {
       throw new DamagedDataException("no file holds WAL position=" + position);
     }
     if (cache != null
-        && sizeBytes >= MIN_CACHED_RANGE_BYTES
+        && sizeBytes >= minCachedRangeBytes
         && cache.tryCopyBytes(position, sizeBytes, target, targetIndex)) {
       if (frame.isReference() && sizeBytes < frame.sizeBytes()) {
         references.checkPiece(frame, position, target.slice(targetIndex, sizeBytes));
