@@ -24,7 +24,7 @@ public final class StorageSettings {
           512 * MIB,
           KIB,
           Integer.MAX_VALUE,
-          "The off-heap memory for recent batches, at most a quarter of the direct memory, allocated on demand. Beyond 64 MiB it holds only the last 4 s. Appends pause while half of it, or 32 MiB, is unsynced.");
+          "The off-heap memory for recent batches, at most a quarter of the direct memory, allocated on demand. Beyond 64 MiB it holds only the last 4 s. Appends pause while half of it, or 32 MiB, is unsynced; on a fast disk, up to a quarter of it.");
   public static final Setting<Duration> CACHE_RETENTION =
       Setting.ofMillis(
           "log.cache.retention.ms",

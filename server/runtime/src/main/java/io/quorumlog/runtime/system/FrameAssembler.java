@@ -1,7 +1,6 @@
 package io.quorumlog.runtime.system;
 
 import io.netty.buffer.ByteBuf;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

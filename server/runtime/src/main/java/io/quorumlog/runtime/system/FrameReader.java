@@ -96,7 +96,9 @@ final class FrameReader {
 
   private int sumOverBuffers(ToIntFunction<ByteBuf> measure) {
     return (buffer == null ? 0 : measure.applyAsInt(buffer))
-        + (laterInputs.isEmpty() ? 0 : laterInputs.stream().map(Input::bytes).mapToInt(measure).sum());
+        + (laterInputs.isEmpty()
+            ? 0
+            : laterInputs.stream().map(Input::bytes).mapToInt(measure).sum());
   }
 
   private boolean hasWholeFrame() {

@@ -275,7 +275,8 @@ final class MovableChannel extends ChannelDuplexHandler {
       connection.receiveInput(input, false);
       return;
     }
-    // The frame is still in this core's cache. The owner checks a damaged one again, and reports it.
+    // The frame is still in this core's cache. The owner checks a damaged one again, and reports
+    // it.
     boolean isVerified =
         isWholeFrame && !connection.isClient() && FrameChecksum.hasIntactPayload(input);
     queuedReadCount.incrementAndGet();

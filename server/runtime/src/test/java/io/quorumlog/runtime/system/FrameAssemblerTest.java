@@ -1,7 +1,7 @@
 package io.quorumlog.runtime.system;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -29,7 +29,8 @@ class FrameAssemblerTest {
   @Test
   void passesLargeFrameAsOneBuffer() {
     List<Integer> sizes = new ArrayList<>();
-    var assembler = new FrameAssembler(Unpooled::buffer, (input, _) -> sizes.add(input.readableBytes()));
+    var assembler =
+        new FrameAssembler(Unpooled::buffer, (input, _) -> sizes.add(input.readableBytes()));
     ByteBuf stream = Unpooled.buffer().writeInt(6).writeZero(6).writeInt(996).writeZero(996);
     while (stream.isReadable()) {
       assembler.addInput(stream.readBytes(101));

@@ -35,6 +35,9 @@ public final class WriteAheadLog {
 
   private static final long DISK_FULL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** On a fast disk, appends continue until the unsynced bytes would take it this long. */
+  private static final long UNSYNCED_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** A smaller share of {@code log.wal.bypass.bytes} saves too little for its reference. */
   private static final int MAX_BATCH_COUNT_PER_RUN = 8;
 
@@ -51,6 +54,7 @@ public final class WriteAheadLog {
   private final OpenSegments openSegments;
   private final int minBypassBatchBytes;
   private final WalBuffer buffer;
+  private final long baseUnsyncedBytes;
   private final long maxUnsyncedBytes;
   private final Runnable onSynced;
   private Runnable diskFullListener = () -> {};
@@ -94,6 +98,7 @@ public final class WriteAheadLog {
   private @Nullable DiskFullException diskFullError;
 
   private long lastSyncNanos;
+  private long unsyncedLimitBytes;
   private boolean isClosed;
 
   public WriteAheadLog(
@@ -121,7 +126,9 @@ public final class WriteAheadLog {
             .getMemoryBudget()
             .limitBytes(MemoryBudget.Pool.RECORD_CACHE, settings.get(StorageSettings.CACHE_BYTES));
     this.buffer = new WalBuffer(loop, settings, cacheBytes, syncedCursor.position());
-    this.maxUnsyncedBytes = Math.min(cacheBytes, WalBuffer.BASE_BYTES) / 2;
+    this.baseUnsyncedBytes = Math.min(cacheBytes, WalBuffer.BASE_BYTES) / 2;
+    this.maxUnsyncedBytes = Math.max(baseUnsyncedBytes, cacheBytes / 4);
+    this.unsyncedLimitBytes = baseUnsyncedBytes;
     this.onSynced = onSynced;
     this.frames = new ArrayList<>(frames);
   }
@@ -206,7 +213,7 @@ public final class WriteAheadLog {
   }
 
   public boolean isBufferFull() {
-    return getAppendedPosition() - syncedCursor.position() >= maxUnsyncedBytes;
+    return getAppendedPosition() - syncedCursor.position() >= unsyncedLimitBytes;
   }
 
   public long getLastSyncNanos() {
@@ -405,6 +412,12 @@ public final class WriteAheadLog {
       framesWithHeaders.add(synced);
     }
     lastSyncNanos = loop.getNanos() - syncStartNanos;
+    long frameBytes = synced.end().position() - synced.position();
+    unsyncedLimitBytes =
+        Math.clamp(
+            frameBytes * UNSYNCED_LIMIT_NANOS / Math.max(1, lastSyncNanos),
+            baseUnsyncedBytes,
+            maxUnsyncedBytes);
     syncStartNanos = 0;
     syncedCursor = synced.end();
     synced.parts().forEach(this::countFrame);
