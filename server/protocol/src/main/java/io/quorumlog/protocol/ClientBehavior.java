@@ -75,6 +75,14 @@ public enum ClientBehavior {
     return this == JAVA;
   }
 
+  /**
+   * Whether a client that loses two connections at once counts the second loss as a failed metadata
+   * refresh, and backs off before it asks for the new leaders.
+   */
+  boolean backsOffAfterSecondDisconnection() {
+    return this == JAVA;
+  }
+
   /** Whether OffsetFetch is repeated after a coordinator error. */
   public boolean retriesOffsetFetch() {
     return this != LIBRDKAFKA;

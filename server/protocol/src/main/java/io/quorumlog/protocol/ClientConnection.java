@@ -41,6 +41,9 @@ final class ClientConnection implements ConnectionHandler {
   /** For how long {@link #releaseClient} waits for a request that it can refuse. */
   private static final long MAX_RELEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The idle time after which a client is assumed to have left its bootstrap connection. */
+  private static final long BOOTSTRAP_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final KafkaServer server;
   private final ClientSession session;
   private final Connection transport;
@@ -75,6 +78,8 @@ final class ClientConnection implements ConnectionHandler {
 
   /** Runs from an AddOffsetsToTxn request until EndTxn. */
   private @Nullable Timer offsetCommitTimer;
+
+  private @Nullable Timer bootstrapTimer;
 
   private boolean transportClosed;
 
@@ -441,6 +446,7 @@ final class ClientConnection implements ConnectionHandler {
       inFlightRequests.clear();
       order.discardFrames();
       cancelOffsetCommitTimer();
+      cancelBootstrapTimer();
       if (drainTimer != null) {
         drainTimer.cancel();
       }
@@ -449,6 +455,19 @@ final class ClientConnection implements ConnectionHandler {
       memoryAccount.close();
       transport.close();
       server.removeConnection(this);
+    }
+  }
+
+  private void closeAfterBootstrap() {
+    if (inFlightRequests.isEmpty()) {
+      close();
+    }
+  }
+
+  private void cancelBootstrapTimer() {
+    if (bootstrapTimer != null) {
+      bootstrapTimer.cancel();
+      bootstrapTimer = null;
     }
   }
 
@@ -525,6 +544,10 @@ final class ClientConnection implements ConnectionHandler {
             decoded.heapBytes(),
             profile.wasLastRequestEpochQuery());
     profile.recordRequest(decoded.header());
+    cancelBootstrapTimer();
+    if (profile.isRedundantAfterBootstrap()) {
+      bootstrapTimer = server.getLoop().schedule(BOOTSTRAP_IDLE_NANOS, this::closeAfterBootstrap);
+    }
     inFlightRequestBytes += request.heapBytes;
     inFlightRequests.addLast(request);
     order.recordStart(apiKey.id);

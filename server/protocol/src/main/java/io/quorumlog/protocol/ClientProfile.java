@@ -1,10 +1,19 @@
 package io.quorumlog.protocol;
 
+import java.util.EnumSet;
+import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /** What the requests on one connection have revealed about its client. */
 final class ClientProfile {
+  /** What a Java client can send before its first Metadata response names the brokers. */
+  private static final Set<ApiKeys> BOOTSTRAP_APIS =
+      EnumSet.of(
+          ApiKeys.METADATA,
+          ApiKeys.INIT_PRODUCER_ID,
+          ApiKeys.FIND_COORDINATOR,
+          ApiKeys.GET_TELEMETRY_SUBSCRIPTIONS);
 
   /** The identity in the last request that asked for it. */
   @Nullable ClientIdentity identity;
@@ -12,6 +21,9 @@ final class ClientProfile {
   private final WrittenTopics writtenTopics;
   private ClientBehavior behavior = ClientBehavior.UNNAMED;
   private boolean lastRequestWasEpochQuery;
+
+  /** Whether this is the client's first connection, and has carried only bootstrap requests. */
+  private boolean isBootstrapConnection;
 
   private long requestCount;
   private long lastDataRequestNanos;
@@ -31,7 +43,19 @@ final class ClientProfile {
         && apiKey != ApiKeys.SASL_HANDSHAKE
         && apiKey != ApiKeys.SASL_AUTHENTICATE) {
       requestCount++;
+      isBootstrapConnection &= BOOTSTRAP_APIS.contains(apiKey);
+    } else if (requestCount == 0 && header.correlationId() == 0 && !header.isBareToken()) {
+      // A Java client numbers the requests of all its connections with one counter.
+      isBootstrapConnection = true;
     }
+  }
+
+  /**
+   * Returns whether the connection should be closed once it is idle. The client never uses it again
+   * and keeps it for nine minutes, in which a crash of this broker would close two connections.
+   */
+  boolean isRedundantAfterBootstrap() {
+    return isBootstrapConnection && requestCount > 0 && behavior.backsOffAfterSecondDisconnection();
   }
 
   /** Implements {@link RequestContext#getDataIdleNanos}. Must precede {@link #recordRequest}. */

@@ -28,6 +28,8 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -91,6 +93,11 @@ class KafkaServerTest {
                       }
                       handler.accept(context);
                     }),
+                ApiBinding.of(
+                    MetadataRequestData.class,
+                    12,
+                    12,
+                    (_, context) -> context.sendResponse(new MetadataResponseData())),
                 ApiBinding.of(
                     ProduceRequestData.class,
                     3,
@@ -256,7 +263,7 @@ class KafkaServerTest {
             ClientCodec.decodeResponse(client.frames.get(1), ApiKeys.API_VERSIONS, (short) 3, 0);
     assertThat(response.apiKeys())
         .extracting(api -> api.apiKey() + ":" + api.minVersion() + "-" + api.maxVersion())
-        .containsExactly("0:0-10", "12:1-4", "18:0-5");
+        .containsExactly("0:0-10", "3:12-12", "12:1-4", "18:0-5");
   }
 
   @Test
@@ -343,6 +350,45 @@ class KafkaServerTest {
     simulator.runFor(Duration.ofSeconds(4));
     assertThat(idle.closed).isTrue();
     assertThat(waiting.closed).isFalse();
+  }
+
+  @Test
+  void closesOnlyIdleBootstrapConnectionOfJavaClient() {
+    Client bootstrap = connectAndFetchMetadata("apache-kafka-java", 0);
+    Client later = connectAndFetchMetadata("apache-kafka-java", 2);
+    Client otherLibrary = connectAndFetchMetadata("librdkafka", 0);
+
+    simulator.runFor(Duration.ofSeconds(4));
+    assertThat(bootstrap.closed).isFalse();
+    simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(bootstrap.frames).hasSize(2);
+    assertThat(bootstrap.closed).isTrue();
+    assertThat(later.closed).isFalse();
+    assertThat(otherLibrary.closed).isFalse();
+  }
+
+  @Test
+  void keepsFirstConnectionOfJavaClientThatHasProducedOnIt() {
+    Client client = connectAndFetchMetadata("apache-kafka-java", 0);
+    client.sendRequest(new ProduceRequestData(), 9);
+    client.sendRequest(new MetadataRequestData(), 12);
+
+    simulator.runFor(Duration.ofSeconds(6));
+
+    assertThat(client.closed).isFalse();
+  }
+
+  private Client connectAndFetchMetadata(String softwareName, int firstCorrelationId) {
+    Client client = new Client();
+    client.nextCorrelationId = firstCorrelationId;
+    client.sendRequest(
+        new ApiVersionsRequestData()
+            .setClientSoftwareName(softwareName)
+            .setClientSoftwareVersion("1.0"),
+        3);
+    client.sendRequest(new MetadataRequestData(), 12);
+    return client;
   }
 
   @Test
