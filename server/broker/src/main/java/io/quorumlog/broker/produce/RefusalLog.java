@@ -20,10 +20,12 @@ final class RefusalLog {
     this.loop = loop;
   }
 
-  /** A batch that reaches a former leader is routine, and is only counted. */
+  /**
+   * A batch that reaches a former leader, or overtakes one that did, is routine and only counted.
+   */
   void recordRefusal(RequestContext context, PartitionAppend append) {
     context.countError(append.error);
-    if (append.error == Errors.NOT_LEADER_OR_FOLLOWER) {
+    if (append.error == Errors.NOT_LEADER_OR_FOLLOWER || append.hasTransientGap) {
       return;
     }
     if (!throttle.tryAcquire(loop.getNanos())) {

@@ -7,6 +7,7 @@ import io.quorumlog.simulation.client.SimulatedClient;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -30,6 +31,8 @@ class ProducerRetryTest {
   private final SimulatedClient client =
       scenario.cluster.createUncheckedClient(Duration.ofMillis(2 * REQUEST_TIMEOUT_MILLIS));
   private int produceVersion = 11;
+  private String topicName = scenario.partition.topic();
+  private int brokerId = 1;
 
   @BeforeEach
   void stopCheckingHistory() {
@@ -72,6 +75,21 @@ class ProducerRetryTest {
     scenario.crashAndFence(1);
     assertThat(scenario.getState().leaderEpoch())
         .isGreaterThan(refusal.currentLeader().leaderEpoch());
+  }
+
+  @Test
+  void givesHintAtGapToJavaProducerWithTooManyPartitionsForOtherHints() {
+    topicName = scenario.cluster.createTopic("wide", 1500, 3).getFirst().topic();
+    brokerId = scenario.cluster.getState(new TopicPartition(topicName, 0)).leaderId();
+    scenario.waitUntilConverged();
+    announceClient("apache-kafka-java");
+    assertThat(produceBatch(0, 0)).isEqualTo(Errors.NONE);
+
+    var response = startProduce(0, 2).waitForResult().getResult();
+
+    var refusal = response.responses().iterator().next().partitionResponses().getFirst();
+    assertThat(Errors.forCode(refusal.errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(refusal.currentLeader().leaderId()).isEqualTo(brokerId);
   }
 
   @Test
@@ -227,7 +245,7 @@ class ProducerRetryTest {
             .setClientSoftwareName(softwareName)
             .setClientSoftwareVersion("2.14.1");
     scenario.<ApiVersionsResponseData>callClient(
-        callback -> client.sendRequest(1, versions, 3, ApiVersionsResponseData.class, callback));
+        callback -> client.sendRequest(brokerId, versions, 3, ApiVersionsResponseData.class, callback));
   }
 
   /** Sends up to five batches in turn, and gives each up after {@code retryCount} retries. */
@@ -278,12 +296,12 @@ class ProducerRetryTest {
         .topicData()
         .add(
             new ProduceRequestData.TopicProduceData()
-                .setName(scenario.partition.topic())
+                .setName(topicName)
                 .setPartitionData(
                     List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
     return scenario.startOperation(
         callback ->
-            client.sendRequest(1, request, produceVersion, ProduceResponseData.class, callback));
+            client.sendRequest(brokerId, request, produceVersion, ProduceResponseData.class, callback));
   }
 
   private static Errors waitForError(Pending<Outcome<ProduceResponseData>> response) {
