@@ -7,8 +7,12 @@ import io.quorumlog.node.config.DataDirectoryCheck;
 import io.quorumlog.node.config.DirectorySettings;
 import io.quorumlog.node.config.NodeConfigFiles;
 import io.quorumlog.node.logging.LoggingConfigurator;
+import io.quorumlog.node.warmup.JitWarmup;
+import io.quorumlog.node.warmup.WarmupScenario;
 import io.quorumlog.runtime.system.AddressSpaceHolder;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,6 +26,9 @@ import org.slf4j.LoggerFactory;
 /** Runs one node in this process. It uses no picocli type, so the AOT cache can hold it. */
 final class NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+  /** The compilers first serve a restarted node's recovery, catch-up and failback. */
+  private static final Duration RESTART_WARMUP_DELAY = Duration.ofSeconds(20);
 
   private NodeProcess() {}
 
@@ -84,10 +91,17 @@ final class NodeProcess {
                             role, NodeConfigFiles.mergeValues(configFile, overrides))
                         .getSettings()),
             configFile);
+    boolean isRestart = Files.exists(Path.of(settings.get(NodeSettings.LOG_DIRS), "identity"));
     RunningNode node = RunningNode.start(role, settings);
     onStarted.accept(node::shutDown);
     AddressSpaceHolder.startHolder();
     ClassPreloader.preloadClasses(role);
+    if (settings.get(JitWarmup.ENABLED) && Boolean.getBoolean("quorumlog.warmup")) {
+      JitWarmup.startWarmup(
+          role == NodeRole.BROKER ? WarmupScenario.BROKER : WarmupScenario.CONTROLLER,
+          node.runtime(),
+          isRestart ? RESTART_WARMUP_DELAY : Duration.ZERO);
+    }
     reloader.watchFiles(node);
   }
 

@@ -11,6 +11,7 @@ import io.quorumlog.node.logging.LogbackLevels;
 import io.quorumlog.node.s3.S3Config;
 import io.quorumlog.node.s3.S3ObjectStore;
 import io.quorumlog.node.s3.S3Settings;
+import io.quorumlog.node.warmup.JitWarmup;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.List;
@@ -28,7 +29,7 @@ public enum NodeRole {
             this == BROKER ? BrokerNode.SETTINGS : ControllerNode.SETTINGS,
             this == BROKER ? S3Settings.ALL : List.of(),
             MonitoringSettings.ALL,
-            List.of(LogbackLevels.LEVELS))
+            List.of(LogbackLevels.LEVELS, JitWarmup.ENABLED))
         .flatMap(List::stream)
         .toList();
   }

@@ -234,8 +234,8 @@ final class PendingProduce extends Deadlines.Entry {
   /**
    * After a move, a batch often reaches the new leader before the old one has refused its
    * predecessor. The Java producer skips its retry backoff only if the leader epoch has risen, so
-   * the hint names this broker with the epoch that the next election skips. A producer with
-   * many partitions gets it too, because no Metadata response could end its backoff.
+   * the hint names this broker with the epoch that the next election skips. A producer with many
+   * partitions gets it too, because no Metadata response could end its backoff.
    */
   private void attachGapHint(PartitionAppend append) {
     if (context.getApiVersion() >= FIRST_LEADER_HINT_VERSION

@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +36,18 @@ final class SystemDisk implements Disk {
 
   private final Path directory;
   private final DurationHistogram syncDurations;
+  private final Consumer<FileChannel> openListener;
 
   /** Found on first use, because the search parses the mount table. */
   private volatile @Nullable FileStore fileStore;
 
   SystemDisk(Path directory, DurationHistogram syncDurations) {
+    this(directory, syncDurations, _ -> {});
+  }
+
+  /** {@code openListener} gets each file that is opened, on any thread. */
+  SystemDisk(Path directory, DurationHistogram syncDurations, Consumer<FileChannel> openListener) {
+    this.openListener = openListener;
     this.directory = directory;
     this.syncDurations = syncDurations;
   }
@@ -70,19 +78,17 @@ final class SystemDisk implements Disk {
   public Disk openDirectory(String name) throws IOException {
     Path subdirectory = directory.resolve(name);
     createDirectoriesDurably(subdirectory);
-    return new SystemDisk(subdirectory, syncDurations);
+    return new SystemDisk(subdirectory, syncDurations, openListener);
   }
 
   @Override
   public DiskFile openFile(String name) throws IOException {
     Path path = directory.resolve(name);
     try {
-      return new SystemFile(
+      return wrapChannel(
           path,
           FileChannel.open(
-              path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
-          syncDurations,
-          this::probeDevice);
+              path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
     } catch (IOException e) {
       throw SystemFile.classifyWriteError(path, e);
     }
@@ -101,20 +107,23 @@ final class SystemDisk implements Disk {
       if (UNCACHED_ALIGNMENT_BYTES % getFileStore().getBlockSize() != 0) {
         return null;
       }
-      return new SystemFile(
+      return wrapChannel(
           path,
           FileChannel.open(
               path,
               StandardOpenOption.CREATE,
               StandardOpenOption.READ,
               StandardOpenOption.WRITE,
-              getDirectOption()),
-          syncDurations,
-          this::probeDevice);
+              getDirectOption()));
     } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
       // Any other cause makes the caller's buffered attempt fail too.
       return null;
     }
+  }
+
+  private DiskFile wrapChannel(Path path, FileChannel channel) {
+    openListener.accept(channel);
+    return new SystemFile(path, channel, syncDurations, this::probeDevice);
   }
 
   private void probeDevice() throws IOException {

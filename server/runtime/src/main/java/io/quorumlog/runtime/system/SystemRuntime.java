@@ -10,10 +10,12 @@ import io.quorumlog.common.Timing;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.LogLevels;
+import io.quorumlog.runtime.LoopLoad;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SharedMemory;
 import java.net.InetAddress;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -56,9 +58,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
           - Duration.ofDays(1).toNanos()
           - LocalTime.now(ZoneOffset.UTC).toNanoOfDay();
 
-  private volatile MemoryBudget totalMemoryBudget =
-      new MemoryBudget(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory());
-  private volatile MemoryBudget memoryBudget = totalMemoryBudget;
+  private volatile MemoryBudget totalMemoryBudget;
+  private volatile MemoryBudget memoryBudget;
   private volatile int featureLevel = FeatureLevels.MIN_SUPPORTED;
 
   // Confined to the broker's main loop.
@@ -108,11 +109,16 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
       Endpoint internalEndpoint,
       Transport transport,
       NetworkSecurity security,
+      MemoryBudget memoryBudget,
+      SharedMemory sharedMemory,
+      Consumer<FileChannel> openListener,
       Consumer<Throwable> haltHandler) {
+    this.totalMemoryBudget = memoryBudget;
+    this.memoryBudget = memoryBudget;
     this.lock = lock;
     this.internalEndpoint = internalEndpoint;
-    this.disk = new SystemDisk(dataDirectory, syncDurations);
-    this.sharedMemory = new SystemSharedMemory(dataDirectory);
+    this.disk = new SystemDisk(dataDirectory, syncDurations, openListener);
+    this.sharedMemory = sharedMemory;
     this.transport = transport;
     this.security = security;
     this.haltHandler = haltHandler;
@@ -136,6 +142,13 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     return open(dataDirectory, internalEndpoint, Transport.selectFastest(), security, haltHandler);
   }
 
+  /** Returns the machine's CPU counters, which are 0 without procfs. */
+  public static LoopLoad sampleMachineLoad() {
+    var threadState = new KernelThreadState();
+    threadState.attachToCurrentThread();
+    return threadState.readLoad(System.nanoTime(), 0);
+  }
+
   /** Creates {@code dataDirectory} ahead of {@link #open}, which loads native libraries. */
   public static void createDataDirectory(Path dataDirectory) {
     DataDirectoryLock.createDirectory(dataDirectory);
@@ -152,6 +165,30 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
         haltHandler);
   }
 
+  /**
+   * Opens the runtime of a temporary node beside this process's own. It stays within {@code
+   * memoryBudget}, and keeps its shared memory in the parent of {@code dataDirectory}.
+   *
+   * @param openListener gets each file that the node opens, because {@link #close} closes none
+   */
+  public static SystemRuntime openScratch(
+      Path dataDirectory,
+      NetworkSecurity security,
+      MemoryBudget memoryBudget,
+      Consumer<FileChannel> openListener,
+      Consumer<Throwable> haltHandler) {
+    return new SystemRuntime(
+        dataDirectory,
+        DataDirectoryLock.acquire(dataDirectory),
+        security.advertisedEndpoint,
+        Transport.selectFastest(),
+        security,
+        memoryBudget,
+        new SystemSharedMemory(dataDirectory.resolve("..").normalize(), dataDirectory),
+        openListener,
+        haltHandler);
+  }
+
   static SystemRuntime open(
       Path dataDirectory,
       Endpoint internalEndpoint,
@@ -165,6 +202,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
             internalEndpoint,
             transport,
             security,
+            new MemoryBudget(Runtime.getRuntime().maxMemory(), PlatformDependent.maxDirectMemory()),
+            new SystemSharedMemory(dataDirectory),
+            _ -> {},
             haltHandler);
     try {
       Acceptor.checkInternalPort(internalEndpoint);

@@ -56,7 +56,11 @@ public final class SystemSharedMemory implements SharedMemory {
   private final Path dataDirectory;
 
   SystemSharedMemory(Path dataDirectory) {
-    this(MEMORY_DIRECTORY, Path.of("/proc/sys/kernel/random/boot_id"), dataDirectory);
+    this(MEMORY_DIRECTORY, dataDirectory);
+  }
+
+  SystemSharedMemory(Path memoryDirectory, Path dataDirectory) {
+    this(memoryDirectory, Path.of("/proc/sys/kernel/random/boot_id"), dataDirectory);
   }
 
   SystemSharedMemory(Path memoryDirectory, Path bootIdFile, Path dataDirectory) {

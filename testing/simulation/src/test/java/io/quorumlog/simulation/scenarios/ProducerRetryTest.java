@@ -245,7 +245,8 @@ class ProducerRetryTest {
             .setClientSoftwareName(softwareName)
             .setClientSoftwareVersion("2.14.1");
     scenario.<ApiVersionsResponseData>callClient(
-        callback -> client.sendRequest(brokerId, versions, 3, ApiVersionsResponseData.class, callback));
+        callback ->
+            client.sendRequest(brokerId, versions, 3, ApiVersionsResponseData.class, callback));
   }
 
   /** Sends up to five batches in turn, and gives each up after {@code retryCount} retries. */
@@ -301,7 +302,8 @@ class ProducerRetryTest {
                     List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
     return scenario.startOperation(
         callback ->
-            client.sendRequest(brokerId, request, produceVersion, ProduceResponseData.class, callback));
+            client.sendRequest(
+                brokerId, request, produceVersion, ProduceResponseData.class, callback));
   }
 
   private static Errors waitForError(Pending<Outcome<ProduceResponseData>> response) {

@@ -1,0 +1,28 @@
+# A JIT warm-up for failovers
+
+**Problem.** In a large cluster every failover is the first that its brokers see. The JVM then links and interprets the failover's code, deoptimizes the request path at its
+first rare branch, and compiles both again. In the first 200 ms after a kill, the compilers of 11 brokers used 6.5 cores, against 1.1 before it and 3.6 for their event loops. Times are in milliseconds.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The AOT cache's training run | It already loads the classes and supplies profiles, but JDK 25 stores no compiled code |
+| `-XX:+AOTCompileEagerly` | Compiles at start-up, ahead of a restarted broker's catch-up ([broker-return.md](broker-return.md)). With it, full ISRs took 5.5 s in two runs, against 2.9 to 4.7 in six without |
+| A scratch cluster on the simulated runtime | Not built. It needs no sockets or files and can pause at any instant, but its code would be compiled for simulated connections and heap buffers, and deoptimize at the first real one |
+| A scratch cluster on the production runtime | Taken |
+| Its threads at a low priority | Not built. A thread that waits for a core delays every safepoint, and so pauses the real node. Between sessions, Linux ignores nice values anyway |
+
+A broker runs three brokers, a controller and stock clients through three crashes and a graceful stop, each with a return. A controller runs three broker crashes and three takeovers.
+The scratch nodes have their own secret, loopback address, memory budget and directory in `/dev/shm`. Their log lines are dropped by thread group.
+
+The warm-up waits until the machine has idle cores, and a file lock admits one per four cores. A machine that is always busy therefore never warms up.
+
+## Cost
+
+With the AOT cache, on a busy machine: 14.5 CPU-seconds and 7.2 s for a broker, 8.6 and 4.4 for a controller, and 89 and 50 MB of resident memory. The scratch files took at most 8 MB.
+
+## What went wrong
+
+- A concurrent collection after the warm-up did not close the crashed nodes' files. The scratch runtime now reports each file that it opens.
+- The scenario waited for the controller's failback, which withholds leaderships from a broker that has just stalled. `WarmupScenarioTest` timed out on a busy machine. It now elects the preferred leaders itself.
