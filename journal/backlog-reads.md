@@ -7,7 +7,7 @@
 | Part | Choice | Rejected without building it |
 |---|---|---|
 | Cache | Verified batches by partition and offset, on the event loop. A hit needs no lock, hand-off or checksum | File-aligned chunks would load other partitions' blocks, and each hit would search the index on a worker |
-| Read-ahead | The next response: first the partitions that this one left out | The next chunk of every partition is 100 MB for a consumer of 100 partitions |
+| Read-ahead | The next two responses: first the partitions that this one left out | The next chunk of every partition is 100 MB for a consumer of 100 partitions |
 | Sockets | A connection with responses from 512 KiB moves to a network thread | |
 | Writes | `ReadConcurrency` halves the concurrent reads while syncs beside them exceed 1.5 times the others plus 0.5 ms | A fixed rate fits only one device |
 
@@ -42,3 +42,40 @@ The aim was at least Kafka's rate, and the result is 0.53 to 0.69 of it. Kafka s
 
 In a profile, the largest costs were the kernel's copy and page allocation for socket writes, and the readers' copies. Kafka has neither, because it uses `sendfile`. Why eight readers
 reach only 2.1 GB/s on idle cores was not diagnosed. Untried: several device reads in flight per thread, reading straight into the response's buffer, and longer runs that exclude compilation.
+
+## Longer runs, and batches that are written once
+
+`bench replay` now repeats whole replays of 6 GB after a warm-up, and its clients verify each checksum. All figures are single runs of at least 3 s per cell, on one machine of 32 AMD EPYC cores. Kafka 4.4 had eight network threads and an automatic send buffer.
+
+| MB/s (broker CPU-s/GB) | One consumer | Eight of one group | Eight groups | Produce p99 in ms: alone; beside those two |
+|---|---|---|---|---|
+| Before | 1,345 (1.09) | 2,551 (1.00) | 5,161 (0.88) | 3.1; 6.5; 9.2 |
+| [Written once](large-batches.md), with whole reads and two responses of read-ahead | 1,278 (1.87) | 1,529 (1.65) | 5,893 (0.87) | 4.1; 5.6; 25.3 |
+| That with 32 readers instead of 8: the default now | 1,415 (1.80) | 2,136 (1.76) | 6,619 (0.85) | 6.3; 5.8; 7.0 |
+| That with segments that a checkpoint has sorted | 1,450 (1.22) | 2,909 (1.20) | 7,241 (0.83) | 3.9; 5.7; 8.4 |
+| Kafka | 1,815 (0.47) | 4,091 (0.59) | 10,840 (0.43) | 8.3; 1,417; 469 |
+
+Writing a batch once leaves a partition's batches of 64 KiB scattered over the segment, so each is a device read. A read that the end of a response had shortened also left each group at other offsets, so groups did not find each other's running reads.
+Whole reads and the longer read-ahead were not timed apart.
+
+**Eight consumers are at the limit of direct reads.** A C program read random ranges of a file on the same machine:
+
+| MB/s by concurrent reads | 1 | 4 | 16 | 32 |
+|---|---|---|---|---|
+| 64 KiB | 656 | 1,438 | 2,598 | 2,510 |
+| 256 KiB | 1,839 | 2,912 | 2,712 | 2,366 |
+| 1 MiB | 2,545 | 2,375 | 2,073 | 2,160 |
+
+Huge pages changed that by -1 to 40%. This virtual disk serves the kernel's sequential read-ahead faster: on a busy machine, `dd` got 2,170 to 2,280 MB/s with it and 1,590 to 1,880 without.
+Only a file per partition can use that read-ahead.
+
+**One connection is limited by its send.** Over half of a network thread's time is the kernel's copy and the clearing of its pages, and the client verifies a response before it asks for the next.
+
+| Option | Result |
+|---|---|
+| Writes of 1 MiB, no `TCP_NOTSENT_LOWAT`, or huge pages | 2,210 to 2,610 MB/s in a C program on a busy machine, against 2,370 to 2,450 |
+| `vmsplice` and `splice`, in that program | The same rate. The sender's 0.21 CPU-s/GB fell to 0.07, the receiver's rose to 0.34, and replacing the pages, which nothing reports as sent, costs 0.14 to 0.46 |
+| `sendfile` from segments | Not built. It sends unverified bytes, and obsolete segments are overwritten in place |
+| A cache of file-aligned chunks for unsorted segments | Not built. It could regain the fourth row, but needs about 100 MB per consumer of 100 partitions, and reads 16 times too much when that is missing |
+
+So the replay has 0.52 to 0.78 of Kafka's rate and misses its target. The produce p99 beside it stays under 10 ms, where Kafka's rises to hundreds of milliseconds.

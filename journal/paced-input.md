@@ -34,3 +34,28 @@ The 4 ms bound the delay of a Metadata request in a failover, which used to wait
 |---|---|
 | A second Netty loop on the same thread | Closes and writes would wait for the poll too, and each move is several tasks |
 | Sleeping for 1 ms after each iteration | It delays every hop between nodes |
+
+## Measurements
+
+The same scattered run with paced input had a stock p99 of 483, 189, 101 and 96 ms, and its loops took 7.10 cores instead of 7.88. That is one run each, and the host took more time from the first.
+
+Clusters of four brokers then ran side by side on the same eight cores of a busy machine, with 20,000 records/s, mostly lean clients and the full tick. Each pair is one run of 30 or 40 s after a minute's warm-up.
+
+| Build | Brokers' cores | Loops | Requests per record | End-to-end p50, ms |
+|---|---|---|---|---|
+| Before | 1.06 | 0.60 | 0.275 | 34 |
+| Polled once per tick | 1.00 | 0.57 | 0.268 | 33 |
+| Polled every 4 ms | 0.99 | 0.57 | 0.231 | 38 |
+| fe1d4cc6 | 0.86 | 0.52 | 0.364 | 29 |
+| f01dd36c, beside it | 0.83 | 0.49 | 0.299 | 34 |
+
+A Fetch that is read earlier joins the next run of `FetchScheduler`, which then skips ticks more often. That probably explains the fewer requests and the later deliveries.
+Both paced rows include a second fix: `getCpuNanos` looked up the JVM's thread bean at each call, which was 2% of a busy loop and 18% of an idle one.
+
+## What remains of the CPU time
+
+At an equal tick, 0.6.0 had cost 1.11 cores beside 1.02 for fe1d4cc6 in such a pair, and that difference is gone. A record takes 42 µs here, and the loop's profile is flat: sends 14%, polls and reads 15%, Kafka's decoders 3%, and no other
+method above 2.5%. Most of the rest is first accesses to the state of a partition.
+
+At 104 records/s per broker, a fiftieth of the design's rate, a record takes 1,230 µs: the loop 630, syncs 290 and the compilers 240. It needs 2.3 syncs and 2.8 requests, because nothing else arrives that could share them.
+Two cores for 48 such brokers would allow 400 µs, of which the syncs alone take three quarters. Only a tick of about 100 ms could meet that, so it was not pursued.
