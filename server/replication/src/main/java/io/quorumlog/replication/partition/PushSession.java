@@ -449,7 +449,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
         && !follower.isElectable()
         && log.estimateBytesFrom(fromOffset)
             >= (fromOffset <= log.getStartOffset()
-                ? config.chunkBytes()
+                ? config.chunkBytes() / 16
                 : 8L * config.windowBytes());
   }
 

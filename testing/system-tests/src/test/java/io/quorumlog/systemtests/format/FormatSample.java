@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -64,6 +65,12 @@ final class FormatSample {
 
   private static final int PRODUCE_VERSION = 12;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  /** Small batches, enough for a copy to store them in blocks. */
+  static final List<String> COPIED_VALUES =
+      IntStream.range(0, 80).mapToObj(index -> index + "c".repeat(1000)).toList();
+
+  static final TopicPartition COPIED = new TopicPartition("copied", 0);
 
   private FormatSample() {}
 

@@ -74,6 +74,7 @@ class FormatSampleGenerator {
       produceRecord("moving", "key", "moved");
       createTopic(FormatSample.IMAGES_TOPIC, List.of(1, 2), KEEP_FOREVER);
       produceImage(0);
+      writeTopicToCopy();
       writeCompletedTransactions();
       writeUncommittedRecord();
 
@@ -84,6 +85,7 @@ class FormatSampleGenerator {
       cluster.startStoppedNodes();
       produceOrder(3);
       produceImage(1);
+      copyTopicInBlocks();
       commitAndDeleteOffsets();
       writeOpenTransaction();
       startReassignmentToStoppedBroker();
@@ -101,7 +103,8 @@ class FormatSampleGenerator {
         .reconfigureCluster(
             Map.of(
                 "log.checkpoint.bytes",
-                "1048576",
+                // The smaller size gives these few extents a manifest.
+                checkpointsOften ? "65536" : "1048576",
                 "log.checkpoint.interval.ms",
                 interval,
                 "log.retention.check.interval.ms",
@@ -198,6 +201,27 @@ class FormatSampleGenerator {
       produceOrder(sequence);
     }
     admin.deleteRecords(Map.of(ORDERS, RecordsToDelete.beforeOffset(1))).all().get();
+  }
+
+  private void writeTopicToCopy() throws Exception {
+    createTopic(FormatSample.COPIED.topic(), List.of(1), KEEP_FOREVER);
+    try (var producer = Clients.createProducer(cluster, Map.of())) {
+      for (String value : FormatSample.COPIED_VALUES) {
+        producer.send(new ProducerRecord<>(FormatSample.COPIED.topic(), value)).get();
+      }
+    }
+  }
+
+  /** Leaves the only replica in the WAL of broker 2. */
+  private void copyTopicInBlocks() throws Exception {
+    admin
+        .alterPartitionReassignments(
+            Map.of(FormatSample.COPIED, Optional.of(new NewPartitionReassignment(List.of(2)))))
+        .all()
+        .get();
+    waitUntil(
+        "the copy is complete",
+        () -> admin.listPartitionReassignments().reassignments().get().isEmpty());
   }
 
   private void writeCompactedTopic() throws Exception {

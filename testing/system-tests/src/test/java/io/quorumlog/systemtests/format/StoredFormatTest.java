@@ -114,7 +114,15 @@ class StoredFormatTest {
                     "0"))
             .contains(FormatSample.IMAGES.stream().map(image -> image.substring(0, 20)).toList());
       }
+      if (sampleLevel >= FeatureLevels.BLOCK_ENTRIES) {
+        topicNames.add(FormatSample.COPIED.topic());
+      }
       checkSample(cluster, topicNames, sampleLevel);
+      if (sampleLevel >= FeatureLevels.BLOCK_ENTRIES) {
+        assertThat(readValues(cluster, FormatSample.COPIED.topic()))
+            .isEqualTo(FormatSample.COPIED_VALUES);
+        assertThat(listFileKinds(archiveName)).anyMatch(kind -> kind.startsWith("manifest"));
+      }
       assertThat(readValues(cluster, FormatSample.RECOVERED.topic()))
           .containsExactly("shared", "elected");
       if (hasTransactions) {
