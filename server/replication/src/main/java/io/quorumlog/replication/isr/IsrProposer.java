@@ -74,15 +74,19 @@ public final class IsrProposer {
   }
 
   /**
-   * Returns whether an expansion that no write needs may be proposed now, and otherwise starts the
-   * barrier that must precede it. Commits wait for a proposed member until a controller answers,
-   * and a quorum counts as reachable for some time after it has failed.
+   * An expansion that no write needs must directly follow a barrier. Commits wait for a proposed
+   * member until a controller answers, and a quorum counts as reachable for some time after it has
+   * failed.
    */
-  boolean prepareExpansion() {
+  IsrRule.Expansion getExpansionState() {
     if (!isExpansionDue()) {
-      return false;
+      return IsrRule.Expansion.NOT_DUE;
     }
-    if (!hasPassedBarrier && !isBarrierPending) {
+    return hasPassedBarrier ? IsrRule.Expansion.ALLOWED : IsrRule.Expansion.NEEDS_BARRIER;
+  }
+
+  void startBarrier() {
+    if (!isBarrierPending) {
       isBarrierPending = true;
       environment
           .session()
@@ -90,7 +94,6 @@ public final class IsrProposer {
               environment.config().maxLagNanos(),
               passed -> environment.loop().execute(() -> handleBarrier(passed)));
     }
-    return hasPassedBarrier;
   }
 
   private void handleBarrier(boolean passed) {

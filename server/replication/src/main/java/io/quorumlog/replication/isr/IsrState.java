@@ -6,13 +6,17 @@ import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.replication.ReplicationEnvironment;
-import io.quorumlog.replication.link.Peer;
+import io.quorumlog.replication.isr.IsrRule.Gate;
+import io.quorumlog.replication.isr.IsrRule.LogCondition;
+import io.quorumlog.replication.isr.IsrRule.Silence;
+import io.quorumlog.replication.link.PeerHealth;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.runtime.PauseAwareClock;
 import java.util.Arrays;
 
 /**
- * A leader's committed ISR, its one pending proposal, and the rules that choose the next (KIP-497).
+ * A leader's committed ISR, its one pending proposal, and what {@link IsrRule} needs to choose the
+ * next.
  */
 public final class IsrState {
   private final ReplicationEnvironment environment;
@@ -74,12 +78,12 @@ public final class IsrState {
    * Returns whether commits wait for ELR members that a proposal of the current ISR would release.
    */
   public boolean needsConfirmation() {
-    return state.elrMask() != 0 && (!isBelowMinimum() || state.isMovingToSoleIsrMember());
+    return IsrRule.needsConfirmation(state, isBelowMinimum());
   }
 
   /** Returns whether an election would wait for replicas that a proposal can release. */
   public boolean hasReleasableFormerMembers() {
-    return state.getFormerMemberMask() != 0 && !isBelowMinimum();
+    return IsrRule.hasReleasableFormerMembers(state, isBelowMinimum());
   }
 
   /** Returns whether the other ISR members reach the minimum, and hold at least two copies. */
@@ -126,101 +130,102 @@ public final class IsrState {
    * @return false if a change is due that cannot be proposed yet
    */
   boolean reviewIsr(IsrProposer.Batch batch) {
+    IsrRule.Followers followers = reviewFollowers();
+    leader.setConfirmed(environment.session().isQuorumReachable() || isConfirmedByFollowers());
+    leader.advanceHighWatermark();
+    if (minIsr == 1 && needsFollowerForTail()) {
+      leader.verifyTail();
+    }
+    if (proposalPending) {
+      return true;
+    }
+    IsrRule.Decision decision = createRule(followers).decideChange();
+    if (decision.startsBarrier()) {
+      proposer.startBarrier();
+    }
+    return switch (decision.action()) {
+      case KEEP_ISR -> true;
+      case POSTPONE -> false;
+      case VERIFY_TAIL -> {
+        leader.verifyTail();
+        yield false;
+      }
+      case PROPOSE -> {
+        proposalPending = true;
+        proposedMask = decision.isrMask();
+        batch.addProposal(this, createProposal(), state.isrMask() & ~proposedMask, getLeaderBit());
+        yield true;
+      }
+    };
+  }
+
+  private IsrRule.Followers reviewFollowers() {
     int laggingMask = 0;
     int leavingMask = 0;
     int retainableMask = 0;
     int joiningMask = 0;
-    boolean confirmedByFollowers = true;
-    boolean allSuspected = true;
-    boolean allTimedOut = true;
+    Silence silence = Silence.TIMED_OUT;
     for (Follower follower : leader.getFollowers()) {
       follower.reviewMembership();
       laggingMask |= follower.isLagging() ? follower.getReplicaBit() : 0;
       leavingMask |= follower.shouldLeaveIsr() ? follower.getReplicaBit() : 0;
       retainableMask |= follower.canStayInIsr() ? follower.getReplicaBit() : 0;
       joiningMask |= follower.canJoinIsr() ? follower.getReplicaBit() : 0;
-      confirmedByFollowers &= !follower.isElectable() || follower.confirmsLeader();
-      Peer peer = follower.getPeer();
-      allSuspected &=
-          peer.getHealth().getSilenceNanos() > environment.config().stallTimeoutNanos() / 2;
-      allTimedOut &=
-          peer.getHealth().getSilenceNanos() > 2 * peer.getHealth().getStallTimeoutNanos();
+      Silence followerSilence = classifySilence(follower.getPeer().getHealth());
+      silence = followerSilence.compareTo(silence) < 0 ? followerSilence : silence;
     }
-    boolean quorumReachable = environment.session().isQuorumReachable();
-    leader.setConfirmed(quorumReachable || confirmedByFollowers);
-    leader.advanceHighWatermark();
-    if (minIsr == 1 && needsFollowerForTail()) {
-      leader.verifyTail();
-    }
+    return new IsrRule.Followers(laggingMask, leavingMask, retainableMask, joiningMask, silence);
+  }
 
-    int targetMask = (state.isrMask() & ~leavingMask) | joiningMask;
-    if (state.countNodes(targetMask) < minIsr) {
-      // Nothing would commit without them either, so their removal would only turn a delay into
-      // failed writes.
-      targetMask |= state.isrMask() & retainableMask;
+  private Silence classifySilence(PeerHealth health) {
+    if (health.getSilenceNanos() <= environment.config().stallTimeoutNanos() / 2) {
+      return Silence.BRIEF;
     }
-    int soleTargetBit = findSoleTargetBit() & state.isrMask() & ~leavingMask & ~laggingMask;
-    if (soleTargetBit != 0 && !leader.isDamaged()) {
-      targetMask = soleTargetBit;
+    return health.getSilenceNanos() > 2 * health.getStallTimeoutNanos()
+        ? Silence.TIMED_OUT
+        : Silence.SUSPECTED;
+  }
+
+  private boolean isConfirmedByFollowers() {
+    return leader.getFollowers().stream()
+        .allMatch(follower -> !follower.isElectable() || follower.confirmsLeader());
+  }
+
+  private IsrRule createRule(IsrRule.Followers followers) {
+    return new IsrRule(
+        state,
+        minIsr,
+        getLeaderBit(),
+        isBelowMinimum(),
+        hasReleasableFormerMembers() && hasAllWalPositions(),
+        followers,
+        classifyLog(),
+        leader.getTailState(),
+        classifyGate(),
+        proposer.getExpansionState());
+  }
+
+  private LogCondition classifyLog() {
+    if (leader.isIncomplete()) {
+      return LogCondition.INCOMPLETE;
     }
-    boolean retainsLeavingFollower = (targetMask & leavingMask) != 0;
-    boolean needsElection =
-        leader.isIncomplete()
-            || (leader.isDamaged()
-                && !hasFollowers()
-                && joiningMask == 0
-                && hasElectableElrMember());
-    boolean shouldResign = needsElection || (leader.isDamaged() && hasFollowers());
-    boolean hasFormerMembers = hasReleasableFormerMembers();
-    if (proposalPending
-        || (targetMask == state.isrMask()
-            && !hasFormerMembers
-            && !shouldResign
-            && !needsConfirmation()
-            && !(allSuspected && retainsLeavingFollower))) {
-      return true;
+    if (!leader.isDamaged()) {
+      return LogCondition.INTACT;
     }
-    if (!quorumReachable
+    return !hasFollowers() && hasElectableElrMember()
+        ? LogCondition.DAMAGED_WITH_SUCCESSOR
+        : LogCondition.DAMAGED;
+  }
+
+  private Gate classifyGate() {
+    if (!environment.session().isQuorumReachable()
         || isRecent(refusalNanos, environment.config().getMonitorIntervalNanos())) {
-      return false;
+      return Gate.CLOSED;
     }
-    boolean mayHandOver =
-        hasFollowers()
-            && !isRecent(handoverRefusalNanos, environment.config().getSetupTimeoutNanos());
-    int healthyFollowerMask = state.isrMask() & ~laggingMask & ~getLeaderBit();
-    if (needsElection || (mayHandOver && leader.isDamaged() && healthyFollowerMask != 0)) {
-      // An empty ISR makes the controller compare the logs of all candidates.
-      targetMask = healthyFollowerMask;
-    } else if (mayHandOver && allSuspected) {
-      // Either this broker is cut off or all followers failed. In the second case the controller
-      // fences them during the additional timeout.
-      if (!allTimedOut || !proposer.isQuorumStable()) {
-        return false;
-      }
-      targetMask = state.isrMask() & ~getLeaderBit();
+    if (isRecent(handoverRefusalNanos, environment.config().getSetupTimeoutNanos())) {
+      return Gate.NO_HANDOVER;
     }
-    if ((minIsr == 1 || state.isMovingToSoleIsrMember())
-        && targetMask == getLeaderBit()
-        && getElectableMask() != targetMask
-        && !leader.verifyTail()) {
-      if (!mayHandOver || !leader.hasFailedTailVerification()) {
-        return false;
-      }
-      // The followers have every committed record, and may lag only because of that damage.
-      targetMask = state.isrMask() & ~getLeaderBit();
-    }
-    boolean onlyAdds = (state.isrMask() & ~targetMask) == 0 && !needsConfirmation();
-    if (onlyAdds
-        && (targetMask == state.isrMask() || !(isBelowMinimum() || proposer.prepareExpansion()))) {
-      if (!hasFormerMembers || !hasAllWalPositions()) {
-        return false;
-      }
-      targetMask = state.isrMask();
-    }
-    proposalPending = true;
-    proposedMask = targetMask;
-    batch.addProposal(this, createProposal(), state.isrMask() & ~targetMask, getLeaderBit());
-    return true;
+    return proposer.isQuorumStable() ? Gate.OPEN : Gate.RECENTLY_OPENED;
   }
 
   /**
@@ -248,13 +253,6 @@ public final class IsrState {
         || (intactElrMask != 0
             && leader.hasUnreadableTail()
             && ((intactElrMask & provenMask) != 0 || (missingMask & getSuccessorMask()) == 0));
-  }
-
-  /** Returns the bit of the only replica that a reassignment in progress keeps, or 0. */
-  private int findSoleTargetBit() {
-    return state.reassignment() != null && state.getTargetReplicas().length == 1
-        ? state.computeMask(state.getTargetReplicas())
-        : 0;
   }
 
   private RecoveryState getRecoveryState() {

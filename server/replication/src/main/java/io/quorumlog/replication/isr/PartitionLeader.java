@@ -5,6 +5,14 @@ import java.util.List;
 
 /** One replica's leadership in one epoch, as the ISR rules and confirmations see it. */
 public interface PartitionLeader {
+  /** Whether the records above the high watermark are readable. */
+  enum TailState {
+    VERIFIED,
+    UNVERIFIED,
+    /** {@link #verifyTail} has found damage, which is not repaired yet. */
+    DAMAGED
+  }
+
   PartitionId getPartitionId();
 
   IsrState getIsr();
@@ -27,14 +35,10 @@ public interface PartitionLeader {
   /** Returns whether the log has an unreadable range that may lie above the high watermark. */
   boolean mayHaveUnreadableTail();
 
-  /**
-   * Returns whether the records above the high watermark are known to be readable. Otherwise starts
-   * to read them, once, and requests a review afterwards.
-   */
-  boolean verifyTail();
+  TailState getTailState();
 
-  /** Returns whether {@link #verifyTail} has found damage, which is not repaired yet. */
-  boolean hasFailedTailVerification();
+  /** Starts to read an unverified tail, once, and requests a review afterwards. */
+  void verifyTail();
 
   /** Returns whether it serves, and its high watermark covers all acknowledged records. */
   boolean isHighWatermarkCurrent();

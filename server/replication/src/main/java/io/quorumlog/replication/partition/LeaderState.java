@@ -236,13 +236,18 @@ public final class LeaderState implements PartitionLeader {
   }
 
   @Override
-  public boolean hasFailedTailVerification() {
-    return hasFoundTailDamage && log.hasUnreadableRange();
+  public TailState getTailState() {
+    if (isTailVerified()) {
+      return TailState.VERIFIED;
+    }
+    return hasFoundTailDamage && log.hasUnreadableRange()
+        ? TailState.DAMAGED
+        : TailState.UNVERIFIED;
   }
 
   @Override
-  public boolean verifyTail() {
-    if (!isTailVerified() && !isVerifyingTail && !hasFailedTailVerification()) {
+  public void verifyTail() {
+    if (getTailState() == TailState.UNVERIFIED && !isVerifyingTail) {
       isVerifyingTail = true;
       long endOffset = log.getEndOffset();
       LogVerification.findReadableEnd(
@@ -252,7 +257,6 @@ public final class LeaderState implements PartitionLeader {
           this::isReplicating,
           readableOffset -> completeTailVerification(endOffset, readableOffset >= endOffset));
     }
-    return isTailVerified();
   }
 
   private void completeTailVerification(long endOffset, boolean isReadable) {
