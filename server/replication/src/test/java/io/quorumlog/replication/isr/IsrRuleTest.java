@@ -38,8 +38,18 @@ class IsrRuleTest {
           1, 3, 2, 0, BRIEF,     DAMAGED,    DAMAGED,    OPEN,            ALLOWED,       PROPOSE,     2, false
           """)
   void decidesChange(
-      int minIsr, int isrMask, int leavingMask, int joiningMask, Silence silence, LogCondition log, TailState tail, Gate gate, Expansion expansion,
-      Action expectedAction, int expectedMask, boolean startsBarrier) {
+      int minIsr,
+      int isrMask,
+      int leavingMask,
+      int joiningMask,
+      Silence silence,
+      LogCondition log,
+      TailState tail,
+      Gate gate,
+      Expansion expansion,
+      Action expectedAction,
+      int expectedMask,
+      boolean startsBarrier) {
     var rule =
         new IsrRule(
             new PartitionState(new int[] {1, 2, 3}, 1, 1, 1, isrMask, 0, 0),
@@ -48,8 +58,12 @@ class IsrRuleTest {
             /* isBelowMinimum= */ Integer.bitCount(isrMask) < minIsr,
             /* hasAllWalPositions= */ false,
             new IsrRule.Followers(leavingMask, leavingMask, leavingMask, joiningMask, silence),
-            log, tail, gate, expansion);
+            log,
+            tail,
+            gate,
+            expansion);
 
-    assertThat(rule.decideChange()).isEqualTo(new Decision(expectedAction, expectedMask, startsBarrier));
+    assertThat(rule.decideChange())
+        .isEqualTo(new Decision(expectedAction, expectedMask, startsBarrier));
   }
 }
