@@ -73,6 +73,9 @@ public final class FeatureLevels {
   /** The lowest level whose metadata states a change or a state once for similar partitions. */
   public static final int GROUPS_PARTITIONS = 7;
 
+  /** The lowest level at which a broker tells its peers that its transaction memory is full. */
+  public static final int REPORTS_TRANSACTION_CAPACITY = 7;
+
   /**
    * The lowest level at which this release runs. It reads the data of the lower levels, and its
    * first active controller raises such a cluster to this level after {@code quorumlog convert}.

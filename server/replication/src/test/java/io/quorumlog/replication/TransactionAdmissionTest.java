@@ -1,5 +1,8 @@
 package io.quorumlog.replication;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.storage.LogStore;
+import io.quorumlog.runtime.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -62,6 +65,36 @@ class TransactionAdmissionTest {
     assertThat(startAppend(0).waitForResult()).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(startAppend(batchCount).waitForResult()).isEqualTo(Errors.NONE);
     assertThat(getLog().getEndOffset()).isEqualTo(batchCount + 2);
+  }
+
+  @Test
+  void refusesNewTransactionWhileAFollowerIsAtItsMemoryLimit() {
+    cluster.crashAndFence(2);
+    cluster.getMachine(2).setMemoryBudget(new MemoryBudget(2 << 20, 128 << 20));
+    cluster.restartBroker(2);
+    cluster.waitForIsr(partition, 1, 2, 3);
+    cluster.getBroker(2).runtime().setFeatureLevel(FeatureLevels.LATEST);
+    LogStore followerStore = cluster.getBroker(2).store();
+    int sequence = 0;
+    int excessCount = 0;
+    Pending<Errors> append = startAppend(sequence);
+    while (!append.isDone()) {
+      answerVerification(Errors.NONE, sequence + 1);
+      if (append.waitForResult() != Errors.NONE) {
+        break;
+      }
+      writeMarker(PRODUCER_ID, ++sequence, false);
+      excessCount += followerStore.isAcceptingTransactions() ? 0 : 1;
+      assertThat(excessCount).as("transactions above the follower's limit").isLessThan(20);
+      append = startAppend(sequence);
+    }
+
+    assertThat(append.waitForResult()).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(cluster.getBroker(1).store().isAcceptingTransactions()).as("the leader's own capacity").isTrue();
+    cluster.crashAndFence(2);
+    cluster.waitForIsr(partition, 1, 3);
+    cluster.runMillis(200);
+    openTransaction(sequence, sequence + 1);
   }
 
   @Test

@@ -81,6 +81,9 @@ public interface LogStore {
    */
   boolean isAcceptingNewProducers();
 
+  /** Returns false while the open and aborted transactions of all logs exceed their memory. */
+  boolean isAcceptingTransactions();
+
   /** Returns whether free space is below the reserve, so that producers must be refused. */
   boolean isDiskNearlyFull();
 

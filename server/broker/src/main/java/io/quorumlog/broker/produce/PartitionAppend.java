@@ -217,7 +217,7 @@ final class PartitionAppend implements Replica.AppendCallback {
       recordErrors = pendingRefusal.recordErrors();
     } else if (error == Errors.POLICY_VIOLATION) {
       errorMessage =
-          "the leader has no memory for another transaction: end open ones, delete old records or enlarge its heap";
+          "a replica has no memory for another transaction: end open ones, delete old records or enlarge its broker's heap";
     } else if (error == Errors.INVALID_TXN_STATE) {
       errorMessage =
           "the batch is not a part of the ongoing transaction of producerId=%d"

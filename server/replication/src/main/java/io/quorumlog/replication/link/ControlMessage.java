@@ -217,6 +217,11 @@ public sealed interface ControlMessage {
   @WireTag(14)
   record ShutdownNotice() implements ControlMessage {}
 
+  /** From any peer, outside a session: a change of whether it has memory for more transactions. */
+  @WireTag(50)
+  @Since(FeatureLevels.REPORTS_TRANSACTION_CAPACITY)
+  record TransactionCapacity(boolean isAccepting) implements ControlMessage {}
+
   /** From any peer, outside a session: the brokers that are fenced at {@code metadataOffset}. */
   @WireTag(20)
   record FencingNotice(long metadataOffset, List<Integer> brokerIds) implements ControlMessage {}

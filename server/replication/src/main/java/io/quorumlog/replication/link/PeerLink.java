@@ -1,5 +1,6 @@
 package io.quorumlog.replication.link;
 
+import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -78,6 +79,9 @@ public final class PeerLink {
   private long lastSendNanos;
   private long peerWalPosition;
   private int peerPressureGrade;
+
+  private boolean isPeerAcceptingTransactions = true;
+  private boolean hasReportedTransactionLimit;
 
   PeerLink(
       ReplicationEnvironment environment,
@@ -183,6 +187,19 @@ public final class PeerLink {
     flushNeeded = true;
   }
 
+  public boolean isPeerAcceptingTransactions() {
+    return isPeerAcceptingTransactions;
+  }
+
+  private void reportTransactionCapacity() {
+    boolean isAtLimit = !environment.store().isAcceptingTransactions();
+    if (isAtLimit != hasReportedTransactionLimit
+        && connection.getFeatureLevel() >= FeatureLevels.REPORTS_TRANSACTION_CAPACITY) {
+      hasReportedTransactionLimit = isAtLimit;
+      sendControl(new ControlMessage.TransactionCapacity(!isAtLimit));
+    }
+  }
+
   public void sendClock() {
     sendControl(new ControlMessage.Clock(environment.loop().getWallClockMillis()));
   }
@@ -269,6 +286,7 @@ public final class PeerLink {
    */
   public void checkTimeouts() {
     snapshotTransfers.sendAckIfAccepting();
+    reportTransactionCapacity();
     // The interval is rounded to the nearest run of the monitor.
     long keepAliveNanos =
         peer.getHealth().getKeepAliveIntervalNanos()
@@ -307,6 +325,7 @@ public final class PeerLink {
       case ControlMessage.RangeData data -> listener.handleRangeData(peer, data);
       case ControlMessage.CompactionQuery query -> listener.handleCompactionQuery(this, query);
       case ControlMessage.CompactionAck ack -> listener.handleCompactionAck(peer, ack);
+      case ControlMessage.TransactionCapacity(boolean isAccepting) -> isPeerAcceptingTransactions = isAccepting;
       case ControlMessage.ShutdownNotice _ -> peer.handleShutdownNotice();
       case ControlMessage.FencingNotice notice -> peer.handleFencingNotice(notice);
       case ControlMessage.DeletionNotice notice -> listener.handleDeletionNotice(notice);

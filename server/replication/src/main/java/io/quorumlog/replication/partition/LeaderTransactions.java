@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.replication.link.PeerLink;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.replication.Replica;
@@ -91,7 +92,7 @@ final class LeaderTransactions {
           || refuseBatch(callback, Errors.INVALID_PRODUCER_EPOCH);
     }
     Verification verification = verificationsByProducerId.remove(producerId);
-    if (!log.isAcceptingTransactions()) {
+    if (!log.isAcceptingTransactions() || !areFollowersAcceptingTransactions()) {
       services.environment().runtime().countEvent("replication.transaction_limit");
       return refuseBatch(callback, Errors.POLICY_VIOLATION);
     }
@@ -169,6 +170,17 @@ final class LeaderTransactions {
               producerId, verification.producerEpoch, previousNumber, /* isCommit= */ true),
           _ -> {});
     }
+  }
+
+  /** A follower stores whatever its leaders admit, and may have many leaders or a smaller heap. */
+  private boolean areFollowersAcceptingTransactions() {
+    for (FollowerProgress follower : leader.getFollowers()) {
+      PeerLink link = follower.getPeer().getLink();
+      if (link != null && !link.isPeerAcceptingTransactions()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void startVerification(ByteBuf batch, Replica.AppendCallback callback) {

@@ -302,6 +302,11 @@ public final class WalLogStore implements LogStore {
   }
 
   @Override
+  public boolean isAcceptingTransactions() {
+    return getTransactionMemory().hasCapacity();
+  }
+
+  @Override
   public boolean isDiskNearlyFull() {
     return diskSpace.isNearlyFull();
   }

@@ -172,7 +172,7 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public boolean isAcceptingTransactions() {
-    return store.getTransactionMemory().hasCapacity()
+    return store.isAcceptingTransactions()
         && (state.transactions == null
             || state.transactions.getOpenCount() < TransactionMemory.MAX_OPEN_COUNT_PER_LOG);
   }
