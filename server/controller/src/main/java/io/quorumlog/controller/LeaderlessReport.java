@@ -1,5 +1,7 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.controller.leadership.HandoverRule;
+import java.util.SortedSet;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
@@ -80,5 +82,9 @@ final class LeaderlessReport {
             .keySet(),
         state.selectReplicas(state.elrMask()),
         positionsByBrokerId);
+    SortedSet<Integer> blockingIds = HandoverRule.findBlockingBrokers(image, state);
+    if (!blockingIds.isEmpty()) {
+      LOG.warn("Partition {}-{}: {}", topic.getName(), partitionId.partitionIndex(), HandoverRule.describeRemedy(blockingIds));
+    }
   }
 }

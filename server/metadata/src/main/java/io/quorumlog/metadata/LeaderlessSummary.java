@@ -11,6 +11,7 @@ import java.util.TreeMap;
  * @param blockedCountsByBrokerId for each broker that is down and may hold acknowledged records
  *     which the other replicas lack, the number of partitions that wait for it
  * @param unblockedCount the partitions that wait for no broker. Their election is under way, or
+ *     needs a confirmation that earlier processes have stopped, or
  *     every replica that held all their records has lost data.
  */
 public record LeaderlessSummary(
@@ -43,12 +44,12 @@ public record LeaderlessSummary(
         new StringBuilder("%d partitions have no leader.".formatted(partitionCount));
     if (!blockedCountsByBrokerId.isEmpty()) {
       text.append(
-          " %d wait for brokers %s, which may hold records that the other replicas lack: start those brokers, or go on without them with `quorumlog recover`."
+          " %d wait for brokers %s, which may hold records that the other replicas lack: start those brokers, or go on without them with `quorumlog confirm-stopped` and `quorumlog recover`."
               .formatted(partitionCount - unblockedCount, blockedCountsByBrokerId.keySet()));
     }
     if (unblockedCount > 0) {
       text.append(
-          " %d wait for no broker: if that lasts, all their complete replicas have lost data, and `quorumlog recover` elects the best log."
+          " %d wait for no broker. If that lasts, run `quorumlog recover`: it names any brokers whose earlier processes must be confirmed as stopped, and otherwise elects the best log, which may lack records."
               .formatted(unblockedCount));
     }
     return text.append(" See docs/emergencies.md").toString();

@@ -1,5 +1,7 @@
 package io.quorumlog.simulation.scenarios;
 
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.metadata.LeaderlessSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.ClusterImage;
@@ -134,6 +136,13 @@ class HandoverTest {
     assertThat(scenario.cluster.getLeaderId(partition)).isEqualTo(PartitionState.NO_LEADER);
     assertThat(scenario.electUncleanLeaders())
         .containsExactly(Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE);
+    assertThat(
+            LeaderlessSummary.summarizePartitions(
+                    scenario.cluster.getImage(),
+                    List.of(new PartitionId(scenario.cluster.getImage().getTopic("sole").getId(), 0)))
+                .describeCause())
+        .contains("confirmed as stopped")
+        .doesNotContain("have lost data");
     scenario.waitForIsr(1, 2, 3);
 
     stopAndConfirm(1);
