@@ -42,6 +42,9 @@ stalled for 30 s on all partitions. Without the rebootstrap only the dead leader
 
 Java producers then get no forced refresh either. By the client's source, a batch behind one at the silent broker would end every drain for its new leader.
 
+**Producers without idempotence** stay with a silent broker if a batch may have been appended there, because their retry would store it twice. `silent.broker.duplicates.accept` frees them too.
+It is off because it causes duplicates. The expected stall is that of the idempotent producers below; it was not measured with the switch on.
+
 ## Result
 
 Three brokers on 12 shared cores, one topic with six partitions, default settings, one run per column. The dead machine is emulated: the watchdog is killed, the broker gets SIGSTOP, the rebootstrap is enabled, and `bootstrap.servers` lists

@@ -10,6 +10,6 @@
 
 **Cost.** Verified members are treated like unverified ones until the bound is dropped.
 
-**Test.** `LostMetadataTest.damagedLeaderWithOutdatedBoundResignsOnlyIfAllReplicasCanAnswer`.
+**Test.** It was deleted with the outdated bound.
 
 **Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

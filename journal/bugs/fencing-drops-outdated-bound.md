@@ -12,7 +12,6 @@ once every member has synced, and the controller then drops the bound. Entries b
 
 **Cost.** One ISR proposal for each serving partition whose bound is marked.
 
-**Test.** `LostMetadataTest`: `keepsOutdatedBoundAcrossFencingOfStaleIsrMember`, `keepsOutdatedBoundAcrossReassignmentOfStaleIsr`, `keepsOutdatedBoundWhenMinIsrOfStaleIsrIsLowered`
-and `dropsOutdatedBoundOfServingPartition`.
+**Test.** `LostMetadataTest`: `waitsForAbsentBrokerAfterStaleIsrMemberHasStarted`, `waitsForAbsentBrokerAcrossReassignment` and `waitsForAbsentBrokerWhenMinIsrIsLowered`.
 
 **Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

@@ -12,9 +12,9 @@ the lag exceeded `metadata.response.max.wait.ms`, because groups must work witho
 **Fix.** The controllers reserve a deleted name until every unfenced broker has reported that it has applied the deletion and all fencings (`DeletedTopicNames`). Making every commit wait
 for the controllers was rejected: it would stop all groups during a controller failover, to protect a rare operation.
 
-Still open: a fenced coordinator that is cut off, with its whole ISR, from every node that knows. That is the [impossible case](fenced-leader-of-recreated-topic.md) of a partition's leader.
+A fenced coordinator that is cut off with its whole ISR [keeps the name reserved](../handover.md).
 A controller that starts from a snapshot needed [a further fix](snapshot-omitted-deleted-names.md). A full broker is awaited only while it coordinates groups, since it refuses producers.
 
 **Cost.** A creation just after the deletion of its name waits for a heartbeat and a check, 100 ms each, or until a silent broker is fenced. While most brokers are unreachable, it times out.
 
-**Test.** `TopicRecreationTest` and `OffsetLifecycleTest`. The open case, `keepsAcknowledgedCommitWhenNoReachableNodeKnowsTheFencing`, is expected to fail.
+**Test.** `TopicRecreationTest` and `OffsetLifecycleTest`.

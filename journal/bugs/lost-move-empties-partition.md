@@ -24,7 +24,7 @@ A fix would need evidence that is not stored today: the leader would sync a move
 **Cost.** Every partition whose move was lost needs that move again or `recover`, even if a remaining replica is complete. So does one that a broker had not opened yet, or [has lost with its disk](new-disk-counts-as-lost-move.md).
 An obsolete log from before that start can stay on disk until its topic is deleted and the broker restarts.
 
-**Test.** `LostMetadataTest.keepsMovedPartitionLeaderlessUntilItsMoveIsRepeated` and `electsNoFormerReplicaThatWasDownDuringLostMove`.
-The open case, `electsNoFormerReplicaIfAllWereDownWhenLostMoveCompleted`, is expected to fail.
+**Test.** `LostMetadataTest.keepsRecordsOfMovedPartition` and `electsNoFormerReplicaThatWasDownDuringLostMove`.
+The case that was open is `electsNoFormerReplicaIfAllWereDownWhenLostMoveCompleted`.
 
 **Superseded.** [The offline recovery](../metadata-recovery.md) takes the list of brokers from the operator and reads all their logs, which closes that case. Its test passes.

@@ -9,6 +9,6 @@
 **Fix.** None. The broker's absence from the recorded ISR proves nothing: in lost entries it may have joined the ISR, outlived the others, and completed a move. Its disk and the other replicas' logs are then the same as here,
 and an election would drop acknowledged records. Telling the two apart needs a durable record of each deleted log outside `metadata/`, which was not built.
 
-**Test.** `LostMetadataTest.electsCompleteReplicaIfBrokerWithoutMetadataNeverCreatedItsLog` is expected to fail.
+**Test.** `BrokerWithoutMetadataTest.electsCompleteReplicaIfBrokerWithoutMetadataNeverCreatedItsLog`.
 
 **Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

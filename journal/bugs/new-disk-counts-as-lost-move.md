@@ -11,6 +11,6 @@ which a broker now also writes if moves have left it no log.
 
 **Cost.** One field in a replica's answer to an election. A new disk whose `metadata/` is deleted too can still count as evidence.
 
-**Test.** `LostMetadataTest.electsIntactReplicaIfOneBrokerLosesMetadataAndAnotherRestartsOnANewDisk`.
+**Test.** `BrokerWithoutMetadataTest.electsIntactReplicaIfOneBrokerLosesMetadataAndAnotherRestartsOnANewDisk`.
 
 **Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

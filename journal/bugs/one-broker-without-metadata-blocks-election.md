@@ -16,7 +16,7 @@ The partition then needs all its replicas or `recover`. Storing the evidence wou
 
 **Cost.** None.
 
-**Test.** `LostMetadataTest.electsEligibleReplicaWithoutFormerMemberIfOneBrokerLosesMetadata` and `electsReplicaByCommitBoundIfOneBrokerLosesMetadata`.
-`waitsForAllReplicasIfOnlyOneHasFollowedTheActiveController` checks a real loss.
+**Test.** `BrokerWithoutMetadataTest.electsEligibleReplicaWithoutFormerMemberIfOneBrokerLosesMetadata` and `electsReplicaByCommitBoundIfOneBrokerLosesMetadata`.
+`LostMetadataTest.electsNoReplicaThatTheRestoredControllersHadElected` checks a real loss.
 
 **Superseded.** [The offline recovery](../metadata-recovery.md) has replaced this inference, and no case above remains open.

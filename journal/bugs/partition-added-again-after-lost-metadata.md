@@ -6,11 +6,11 @@
 
 **Cause.** At its registration, a broker deleted the logs of unknown topics, but kept those of unknown partitions. A partition has no id of its own.
 
-**Fix.** It deletes both. The procedure already begins with a copy of the data directory.
+**Fix.** It deleted both. It now [keeps both](forgotten-topic-deleted.md), and `recover-metadata` restores them.
 
 A broker that is down until the partition has been added again still has the old log. So the first leader epoch of an added partition is recorded like that of an unclean
 election. A log from an earlier epoch is then saved to `diverged/` and replaced. Doing that only while a broker was fenced missed a dead broker before its fencing.
 
-**Cost.** The records of the lost partition remain only in that copy. Each partition that is added to an existing topic keeps one more entry in the image.
+**Cost.** Each partition that is added to an existing topic keeps one more entry in the image.
 
 **Test.** `LostMetadataTest.startsPartitionThatIsAddedAgainWithEmptyLogs`, `admitsBrokerThatWasDownWhilePartitionWasAddedAgain` and `admitsBrokerThatWasDownButUnfencedWhilePartitionWasAddedAgain`.

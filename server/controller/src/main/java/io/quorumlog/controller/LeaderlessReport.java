@@ -1,9 +1,8 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.controller.leadership.HandoverRule;
-import java.util.SortedSet;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
+import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.LeaderlessSummary;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +84,11 @@ final class LeaderlessReport {
         positionsByBrokerId);
     SortedSet<Integer> blockingIds = HandoverRule.findBlockingBrokers(image, state);
     if (!blockingIds.isEmpty()) {
-      LOG.warn("Partition {}-{}: {}", topic.getName(), partitionId.partitionIndex(), HandoverRule.describeRemedy(blockingIds));
+      LOG.warn(
+          "Partition {}-{}: {}",
+          topic.getName(),
+          partitionId.partitionIndex(),
+          HandoverRule.describeRemedy(blockingIds));
     }
   }
 }

@@ -11,8 +11,8 @@ import java.util.TreeMap;
  * @param blockedCountsByBrokerId for each broker that is down and may hold acknowledged records
  *     which the other replicas lack, the number of partitions that wait for it
  * @param unblockedCount the partitions that wait for no broker. Their election is under way, or
- *     needs a confirmation that earlier processes have stopped, or
- *     every replica that held all their records has lost data.
+ *     needs a confirmation that earlier processes have stopped, or every replica that held all
+ *     their records has lost data.
  */
 public record LeaderlessSummary(
     int partitionCount, SortedMap<Integer, Integer> blockedCountsByBrokerId, int unblockedCount) {

@@ -331,7 +331,6 @@ class CatchUpTest {
         .waitForResult();
   }
 
-  /** Appends more than the cache holds, and waits for a checkpoint. */
   private static TestCluster createCluster(int chunkBytes) {
     return new TestCluster(
         4,
@@ -349,6 +348,7 @@ class CatchUpTest {
             Integer.toString(chunkBytes)));
   }
 
+  /** Appends more than the cache holds, and waits for a checkpoint. */
   private long[] appendToSegments() {
     long[] values = new long[200];
     for (int index = 0; index < values.length; index++) {

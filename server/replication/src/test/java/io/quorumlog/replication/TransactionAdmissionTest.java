@@ -1,17 +1,17 @@
 package io.quorumlog.replication;
 
-import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.storage.LogStore;
-import io.quorumlog.runtime.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.TestCluster.Pending;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.StateSnapshot;
@@ -90,7 +90,9 @@ class TransactionAdmissionTest {
     }
 
     assertThat(append.waitForResult()).isEqualTo(Errors.POLICY_VIOLATION);
-    assertThat(cluster.getBroker(1).store().isAcceptingTransactions()).as("the leader's own capacity").isTrue();
+    assertThat(cluster.getBroker(1).store().isAcceptingTransactions())
+        .as("the leader's own capacity")
+        .isTrue();
     cluster.crashAndFence(2);
     cluster.waitForIsr(partition, 1, 3);
     cluster.runMillis(200);

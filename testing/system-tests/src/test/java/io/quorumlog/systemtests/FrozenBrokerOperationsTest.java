@@ -97,6 +97,34 @@ class FrozenBrokerOperationsTest {
     }
   }
 
+  /** The brokers may refuse client connections, as at {@code max.connections}. */
+  @Test
+  void sendsOneRequestInStopCheckAndSeesTopicThatWasCreatedJustBefore() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 3, SETTINGS);
+        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
+      admin.createTopics(List.of(new NewTopic("replicated", Map.of(0, List.of(1, 2))))).all().get();
+      assertThat(new StopCheck(admin, false).findUnsafeReasons(Set.of(1))).isEmpty();
+      List<String> methodNames = new ArrayList<>();
+      var recordingAdmin =
+          (Admin)
+              Proxy.newProxyInstance(
+                  Admin.class.getClassLoader(),
+                  new Class<?>[] {Admin.class},
+                  (_, method, arguments) -> {
+                    methodNames.add(method.getName());
+                    admin
+                        .createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1)))))
+                        .all()
+                        .get();
+                    return method.invoke(admin, arguments);
+                  });
+
+      assertThat(new StopCheck(recordingAdmin, false).findUnsafeReasons(Set.of(1)))
+          .anyMatch(reason -> reason.contains("orders-0"));
+      assertThat(methodNames).containsExactly("describeConfigs");
+    }
+  }
+
   @Test
   void unregistersNoBrokerThatHasReplica() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 2, SETTINGS);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.quorumlog.launcher.RequestBatches;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.operations.Decommission;
+import io.quorumlog.operations.StopCheck;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ class ManyTopicsOperationsTest {
               Proxy.newProxyInstance(
                   Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, countItems);
 
+      assertThat(new StopCheck(countingAdmin, false).findUnsafeReasons(Set.of(1))).isNotEmpty();
       assertThatThrownBy(() -> new Decommission(countingAdmin, Set.of(1), 0.1, true).planMoves())
           .hasMessageContaining("cannot decommission");
 

@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 enum RecordComparison {
   EQUAL,
   DIFFERENT,
-  /** Deletion or compaction has removed records of the stored batch. */
+  /** Deletion or compaction has removed records of the stored batch, and the others are equal. */
   REMOVED,
   /** The stored batch cannot be read or decoded. */
   UNREADABLE;
@@ -28,20 +28,25 @@ enum RecordComparison {
     if (slicePayload(batch).equals(slicePayload(stored))) {
       return EQUAL;
     }
-    if (stored.getInt(BatchHeader.RECORD_COUNT) != batch.getInt(BatchHeader.RECORD_COUNT)) {
-      return REMOVED;
-    }
     if (!isDecodable.getAsBoolean()) {
       return DIFFERENT;
     }
     try (var records = new RecordReader(batch);
         var storedRecords = new RecordReader(stored)) {
       while (storedRecords.readNextRecord()) {
-        if (!records.readNextRecord() || !haveEqualFields(records, storedRecords)) {
+        long recordIndex = storedRecords.getOffset() - stored.getLong(BatchHeader.BASE_OFFSET);
+        while (records.getRecordIndex() < recordIndex) {
+          if (!records.readNextRecord()) {
+            return DIFFERENT;
+          }
+        }
+        if (!haveEqualFields(records, storedRecords)) {
           return DIFFERENT;
         }
       }
-      return EQUAL;
+      return stored.getInt(BatchHeader.RECORD_COUNT) == batch.getInt(BatchHeader.RECORD_COUNT)
+          ? EQUAL
+          : REMOVED;
     } catch (IOException | RuntimeException | LinkageError _) {
       return UNREADABLE;
     }

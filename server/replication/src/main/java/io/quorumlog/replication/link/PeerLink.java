@@ -1,6 +1,5 @@
 package io.quorumlog.replication.link;
 
-import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -325,7 +324,8 @@ public final class PeerLink {
       case ControlMessage.RangeData data -> listener.handleRangeData(peer, data);
       case ControlMessage.CompactionQuery query -> listener.handleCompactionQuery(this, query);
       case ControlMessage.CompactionAck ack -> listener.handleCompactionAck(peer, ack);
-      case ControlMessage.TransactionCapacity(boolean isAccepting) -> isPeerAcceptingTransactions = isAccepting;
+      case ControlMessage.TransactionCapacity(boolean isAccepting) ->
+          isPeerAcceptingTransactions = isAccepting;
       case ControlMessage.ShutdownNotice _ -> peer.handleShutdownNotice();
       case ControlMessage.FencingNotice notice -> peer.handleFencingNotice(notice);
       case ControlMessage.DeletionNotice notice -> listener.handleDeletionNotice(notice);

@@ -1,9 +1,9 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.replication.link.PeerLink;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.replication.Replica;
+import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;

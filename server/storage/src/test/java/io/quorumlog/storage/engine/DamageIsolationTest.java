@@ -67,7 +67,7 @@ class DamageIsolationTest {
     harness.waitForCheckpoint();
     harness.waitForCheckpoint();
     // The first checkpoint after a restart has a random delay.
-    harness.simulator.waitUntil("the damage is reported", () -> !harness.damageReports.isEmpty());
+    harness.waitForCheckpoint();
     assertThat(harness.damageReports).containsExactly(StoreHarness.getPartitionId(0));
 
     harness.disk.clearBadSectors(segmentPath);

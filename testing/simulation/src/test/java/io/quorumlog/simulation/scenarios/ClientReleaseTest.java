@@ -85,6 +85,21 @@ class ClientReleaseTest {
   }
 
   @Test
+  void releasesProducerWithoutIdempotenceIfDuplicatesAreAccepted() {
+    scenario =
+        createScenario(
+            Scenario.createBuilder()
+                .setting("silent.broker.rebootstrap.enable", "true")
+                .setting("silent.broker.duplicates.accept", "true"));
+    assertThat(produceValue("a", null)).isEqualTo(Errors.NONE);
+
+    silenceBroker();
+
+    assertThat(produceValue("b", null)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(requestMetadata("orders")).isEqualTo(Errors.REBOOTSTRAP_REQUIRED);
+  }
+
+  @Test
   void releasesNoClientAfterCrash() {
     scenario.crashAndFence(1);
     scenario.runForMillis(5000);

@@ -1,10 +1,10 @@
 package io.quorumlog.simulation.scenarios;
 
-import io.quorumlog.common.PartitionId;
-import io.quorumlog.metadata.LeaderlessSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.LeaderlessSummary;
 import io.quorumlog.metadata.MetadataFootprint;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
@@ -139,7 +139,8 @@ class HandoverTest {
     assertThat(
             LeaderlessSummary.summarizePartitions(
                     scenario.cluster.getImage(),
-                    List.of(new PartitionId(scenario.cluster.getImage().getTopic("sole").getId(), 0)))
+                    List.of(
+                        new PartitionId(scenario.cluster.getImage().getTopic("sole").getId(), 0)))
                 .describeCause())
         .contains("confirmed as stopped")
         .doesNotContain("have lost data");

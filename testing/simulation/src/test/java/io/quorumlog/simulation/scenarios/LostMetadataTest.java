@@ -313,6 +313,33 @@ class LostMetadataTest {
   }
 
   @Test
+  void startsPartitionThatIsAddedAgainWithEmptyLogs() throws IOException {
+    loseAddedPartitionUnnoticed();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    assertThat(addPartitionAndProduce("new")).isZero();
+    assertThat(new RecoveryScenario(scenario).readDivergedValues(1)).containsExactly("old");
+  }
+
+  @Test
+  void admitsBrokerThatWasDownButUnfencedWhilePartitionWasAddedAgain() throws IOException {
+    loseAddedPartitionUnnoticed();
+    // A refused connection would fence broker 3 before its session timeout.
+    scenario.network.partition(List.of(scenario.getMachine(3)), scenario.getControllerMachines());
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(1, 2);
+    new RecoveryScenario(scenario).waitUntilServingClients(1, 2);
+    addPartition();
+    assertThat(scenario.cluster.isFenced(3)).isFalse();
+    scenario.cluster.waitUntil("broker 3 is fenced", () -> scenario.cluster.isFenced(3));
+    scenario.network.heal();
+    produceToAddedPartition("new");
+
+    assertBroker3ReplacesLostLogAfterRestart();
+  }
+
+  @Test
   void keepsAddedPartition() throws IOException {
     backUpControllers();
     startNodesAndAddPartition();
@@ -468,6 +495,16 @@ class LostMetadataTest {
     assertThat(scenario.waitForLeader()).isIn(4, 5, 6);
     scenario.assertReplicasHold("first", "second");
     assertThat(scenario.getState().replicas()).hasSize(3);
+  }
+
+  /** No metadata log has the partition, so no node halts, and nobody recovers the metadata. */
+  private void loseAddedPartitionUnnoticed() throws IOException {
+    backUpControllers();
+    startNodesAndAddPartition();
+    rollBackControllers(/* areClocksSetBack= */ false);
+    for (ClusterNode broker : scenario.cluster.getBrokers()) {
+      new RecoveryScenario(scenario).deleteMetadata(broker.getId());
+    }
   }
 
   private void startNodesAndAddPartition() {

@@ -260,10 +260,12 @@ class SequenceReuseTest {
     supersedeRecords(9, "a=3");
     assertRefusesBatch(0, "c=1", "b=1");
     assertRefusesBatch(0, "a=1", "b=1");
+    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(4);
 
-    supersedeRecords(10, "b=4");
+    supersedeRecords(10, "a=4", "b=4");
+    assertRefusesBatch(0, "a=1", "b=2");
     assertRefusesBatch(0, "d=1", "e=1");
-    assertThat(produceBatch(2, "d=1", "e=1")).isEqualTo(5);
+    assertThat(produceBatch(2, "d=1", "e=1")).isEqualTo(8);
   }
 
   @Test
@@ -272,6 +274,7 @@ class SequenceReuseTest {
     deleteRecordsBefore(1);
     assertThat(produceBatch(0, "a=1", "b=1")).isZero();
     assertThat(produceBatch(0, "a=2", "b=1")).isEqualTo(2);
+    assertThat(produceBatch(0, "a=1", "b=2")).isEqualTo(4);
   }
 
   /** Storing the batch would duplicate a retry, and acknowledging it would lose other records. */
