@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
       MergeCommand.class,
       ReplayCommand.class,
       StressCommand.class,
+      TierCommand.class,
       TransactionsCommand.class
     },
     description =

@@ -99,7 +99,7 @@ final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  private record Run(long pid, Path dataDirectory, ReplayTopic topic, ExecutorService threads) {
+  record Run(long pid, Path dataDirectory, ReplayTopic topic, ExecutorService threads) {
     List<Phase> runPhases(Workload workload, LatencyProbe probe)
         throws IOException, InterruptedException, ExecutionException {
       var one = List.of(topic.createReader(0, 1));
@@ -121,7 +121,7 @@ final class ReplayCommand implements Callable<Integer> {
     }
 
     /** Repeats the whole replay until it has taken {@code minSeconds}, without the evictions. */
-    private Phase measurePhase(
+    Phase measurePhase(
         String name, List<ReplayTopic.Reader> readers, int minSeconds, @Nullable LatencyProbe probe)
         throws IOException, InterruptedException, ExecutionException {
       long elapsedNanos = 0;
