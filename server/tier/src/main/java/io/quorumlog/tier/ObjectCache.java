@@ -2,9 +2,11 @@ package io.quorumlog.tier;
 
 import io.quorumlog.runtime.EventLoop;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,7 @@ final class ObjectCache {
   private static final long PIN_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long SPACE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long SPACE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** Bounds the number of entries. */
   private static final int MIN_ENTRY_BYTES = 4 << 10;
@@ -25,7 +27,18 @@ final class ObjectCache {
   /** The heap of a decoded index for each of its stored bytes. */
   private static final int INDEX_EXPANSION = 6;
 
-  private record Key(String prefix, RemoteObject object, int position) {}
+  private record Key(String prefix, RemoteObject object, int position) {
+    boolean isIndex() {
+      return position == object.batchBytes();
+    }
+  }
+
+  private record Load(
+      TieredPartition partition,
+      Key key,
+      Entry entry,
+      int length,
+      StoreClient.Decoder<Object> decoder) {}
 
   private static final class Entry {
     final long sizeBytes;
@@ -34,7 +47,7 @@ final class ObjectCache {
     long accessNanos;
 
     /** False for a block that counts in {@link #unconsumedBytes}. */
-    boolean isConsumed;
+    boolean isConsumed = true;
 
     /** Whether a reader is done with it, so that it is no longer pinned. */
     boolean isReleased;
@@ -51,7 +64,10 @@ final class ObjectCache {
   /** Least recently used first. */
   private final Map<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
-  private final Waiters spaceWaiters = new Waiters();
+  /** The entries that have no space yet. They keep their order across requests, so none starves. */
+  private final Queue<Load> waitingLoads = new ArrayDeque<>();
+
+  private boolean isRetryScheduled;
   private long usedBytes;
   private long unconsumedBytes;
   private boolean isExpiryScheduled;
@@ -124,74 +140,91 @@ final class ObjectCache {
       @Nullable Runnable onProgress) {
     Entry entry = entries.get(key);
     if (entry == null) {
-      boolean isIndex = key.position() == key.object().batchBytes();
-      entry =
-          new Entry(Math.max(MIN_ENTRY_BYTES, isIndex ? (long) INDEX_EXPANSION * length : length));
-      if (!reserveSpace(entry.sizeBytes, onProgress)) {
+      long sizeBytes = Math.max(MIN_ENTRY_BYTES, (key.isIndex() ? INDEX_EXPANSION : 1L) * length);
+      if (onProgress == null && !admitsReadAhead(sizeBytes)) {
         return null;
       }
-      startLoad(partition, key, entry, length, decoder);
-      if (isIndex) {
-        markConsumed(entry);
-      }
+      entry = new Entry(sizeBytes);
+      entries.put(key, entry);
+      waitingLoads.add(new Load(partition, key, entry, length, decoder));
+      scheduleExpiry();
     }
     entry.accessNanos = loop.getNanos();
-    if (entry.value == null && onProgress != null) {
-      entry.waiters.addWaiter(onProgress);
+    Object value = entry.value;
+    if (value == null) {
+      if (onProgress != null) {
+        entry.waiters.addWaiter(onProgress);
+      }
+      startLoads();
     }
-    return entry.value;
+    return value;
   }
 
-  private boolean reserveSpace(long sizeBytes, @Nullable Runnable onProgress) {
-    long maxBytes = environment.memory().maxCacheBytes();
-    if (onProgress == null && unconsumedBytes + sizeBytes > maxBytes / 2) {
-      return false;
-    }
+  private boolean admitsReadAhead(long sizeBytes) {
+    return waitingLoads.isEmpty()
+        && unconsumedBytes + sizeBytes <= environment.memory().maxCacheBytes() / 2
+        && freeSpace(sizeBytes);
+  }
+
+  /** Evicts entries that are not pinned, and returns whether {@code sizeBytes} fit then. */
+  private boolean freeSpace(long sizeBytes) {
+    long maxUsedBytes = environment.memory().maxCacheBytes() - sizeBytes;
     long nowNanos = loop.getNanos();
-    for (Iterator<Map.Entry<Key, Entry>> iterator = entries.entrySet().iterator();
-        iterator.hasNext() && usedBytes + sizeBytes > maxBytes; ) {
-      Map.Entry<Key, Entry> candidate = iterator.next();
-      Entry entry = candidate.getValue();
+    for (Iterator<Entry> iterator = entries.values().iterator();
+        iterator.hasNext() && usedBytes > maxUsedBytes; ) {
+      Entry entry = iterator.next();
       if (entry.value != null && (entry.isReleased || nowNanos - entry.accessNanos > PIN_NANOS)) {
         iterator.remove();
         releaseSpace(entry);
       }
     }
-    // Indexes alone must not keep out the blocks that their readers need.
-    if (usedBytes + sizeBytes <= maxBytes || (onProgress != null && unconsumedBytes == 0)) {
-      return true;
-    }
-    if (onProgress != null) {
-      if (spaceWaiters.isEmpty()) {
-        loop.schedule(SPACE_BACKOFF_NANOS, spaceWaiters::notifyWaiters);
-      }
-      spaceWaiters.addWaiter(onProgress);
-    }
-    return false;
+    return usedBytes <= maxUsedBytes;
   }
 
-  private void startLoad(
-      TieredPartition partition,
-      Key key,
-      Entry entry,
-      int length,
-      StoreClient.Decoder<Object> decoder) {
-    entries.put(key, entry);
+  private void startLoads() {
+    while (!waitingLoads.isEmpty() && !isRetryScheduled) {
+      Load load = waitingLoads.element();
+      // Indexes alone must not keep out the blocks that their readers need.
+      if (freeSpace(load.entry().sizeBytes) || unconsumedBytes == 0) {
+        startLoad(waitingLoads.remove());
+      } else {
+        isRetryScheduled = true;
+        loop.schedule(SPACE_BACKOFF_NANOS, this::retryLoads);
+      }
+    }
+  }
+
+  /** A reader that still wants a load for which it has not asked lately is told to ask again. */
+  private void retryLoads() {
+    isRetryScheduled = false;
+    while (!waitingLoads.isEmpty() && isIdle(waitingLoads.element().entry())) {
+      Load load = waitingLoads.remove();
+      entries.remove(load.key());
+      loop.execute(load.entry().waiters::notifyWaiters);
+    }
+    startLoads();
+  }
+
+  private void startLoad(Load load) {
+    Key key = load.key();
+    Entry entry = load.entry();
     usedBytes += entry.sizeBytes;
-    unconsumedBytes += entry.sizeBytes;
-    scheduleExpiry();
+    if (!key.isIndex()) {
+      entry.isConsumed = false;
+      unconsumedBytes += entry.sizeBytes;
+    }
     client.getRange(
         key.prefix() + key.object().formatName(),
         key.position(),
-        length,
-        decoder,
+        load.length(),
+        load.decoder(),
         value -> {
           entry.value = value;
           entry.accessNanos = loop.getNanos();
           entry.waiters.notifyWaiters();
         },
         failure -> {
-          partition.handleReadFailure(key.object(), failure);
+          load.partition().handleReadFailure(key.object(), failure);
           loop.schedule(
               FAILURE_BACKOFF_NANOS,
               () -> {
@@ -200,6 +233,10 @@ final class ObjectCache {
                 entry.waiters.notifyWaiters();
               });
         });
+  }
+
+  private boolean isIdle(Entry entry) {
+    return loop.getNanos() - entry.accessNanos > MAX_IDLE_NANOS;
   }
 
   private void markConsumed(Entry entry) {
@@ -223,7 +260,7 @@ final class ObjectCache {
     isExpiryScheduled = false;
     for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
       Entry entry = iterator.next();
-      if (entry.value != null && loop.getNanos() - entry.accessNanos > MAX_IDLE_NANOS) {
+      if (entry.value != null && isIdle(entry)) {
         iterator.remove();
         releaseSpace(entry);
       }

@@ -79,8 +79,10 @@ final class TierCommand implements Callable<Integer> {
             Objects.requireNonNull(
                 clusterOptions.openCluster(workload, Files.createDirectories(outputDirectory)));
         Admin admin =
-            Admin.create(Map.of("bootstrap.servers", clusterOptions.getBootstrapServers(cluster)))) {
-      JsonFiles.writeValue(outputDirectory.resolve("tier.json"), runPhases(workload, cluster, admin));
+            Admin.create(
+                Map.of("bootstrap.servers", clusterOptions.getBootstrapServers(cluster)))) {
+      JsonFiles.writeValue(
+          outputDirectory.resolve("tier.json"), runPhases(workload, cluster, admin));
       return 0;
     } catch (ExecutionException | TimeoutException e) {
       throw new StartupException("the benchmark failed: " + e.getMessage(), e);
@@ -96,7 +98,11 @@ final class TierCommand implements Callable<Integer> {
         IntStream.range(0, workload.partitionsPerTopic())
             .boxed()
             .collect(Collectors.toMap(index -> index, _ -> replicaIds));
-    admin.createTopics(List.of(new NewTopic(TOPIC_NAME, assignments).configs(workload.topicConfig()))).all().get();
+    admin
+        .createTopics(
+            List.of(new NewTopic(TOPIC_NAME, assignments).configs(workload.topicConfig())))
+        .all()
+        .get();
     var topic = new ReplayTopic(leader.getEndpoint(), TOPIC_NAME, workload.partitionsPerTopic());
     try (var client = new ClusterClient(clusterOptions.getBootstrapServers(cluster));
         var threads = Executors.newCachedThreadPool()) {
@@ -113,15 +119,22 @@ final class TierCommand implements Callable<Integer> {
             rebuild.totalBytes() / 1_000_000, localBytes / 1_000_000, rebuild.seconds());
         rebuilds.add(rebuild);
       }
-      var run = new ReplayCommand.Run(leader.pid(), cluster.getDataDirectory(leader), topic, threads);
+      var run =
+          new ReplayCommand.Run(leader.pid(), cluster.getDataDirectory(leader), topic, threads);
       List<ReplayTopic.Reader> members =
-          IntStream.range(0, CONSUMER_COUNT).mapToObj(index -> topic.createReader(index, CONSUMER_COUNT)).toList();
+          IntStream.range(0, CONSUMER_COUNT)
+              .mapToObj(index -> topic.createReader(index, CONSUMER_COUNT))
+              .toList();
       var _ = run.measurePhase("warm-up", members, workload.warmupSeconds(), null);
       int seconds = workload.durationSeconds();
       return new Result(
           rebuilds,
           List.of(
-              run.measurePhase("1 partition", List.of(topic.createReader(0, workload.partitionsPerTopic())), 0, null),
+              run.measurePhase(
+                  "1 partition",
+                  List.of(topic.createReader(0, workload.partitionsPerTopic())),
+                  0,
+                  null),
               run.measurePhase("1 consumer", List.of(topic.createReader(0, 1)), seconds, null),
               run.measurePhase("8 consumers", members, seconds, null)));
     }
@@ -144,7 +157,8 @@ final class TierCommand implements Callable<Integer> {
       }
       Thread.sleep(200);
     }
-    throw new TimeoutException("a partition still has more than %d local bytes".formatted(OBJECT_BYTES));
+    throw new TimeoutException(
+        "a partition still has more than %d local bytes".formatted(OBJECT_BYTES));
   }
 
   private static double measureRebuild(LocalCluster cluster, ClusterClient client)

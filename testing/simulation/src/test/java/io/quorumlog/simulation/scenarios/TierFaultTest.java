@@ -9,6 +9,7 @@ import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.CommittedReader;
+import io.quorumlog.simulation.client.SimulatedClient;
 import io.quorumlog.simulation.client.TransactionRequests;
 import io.quorumlog.simulation.replica.RemoteLog;
 import io.quorumlog.simulation.replica.RemoteLog.StoredObject;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -190,6 +192,30 @@ class TierFaultTest {
   }
 
   @Test
+  void servesConsumerThatNeverWaitsWhileOthersFillCache() {
+    var small =
+        new TierScenario(
+            RecoveryScenario.createBuilder().setting("remote.log.cache.bytes", 20_000));
+    Scenario busy = small.scenario;
+    small.enableTier();
+    small.recovery.configureTopic("segment.bytes", "8000");
+    small.produceRemoteValues("value", 300);
+    RandomGenerator random = busy.simulator.createRandom();
+    for (int count = 0; count < 4; count++) {
+      fetchRandomOffsets(busy, busy.cluster.createClient(Duration.ofSeconds(3)), random);
+    }
+    busy.runForMillis(3000);
+
+    var request = createFetch(Map.of(busy.partition, 0L)).setMaxWaitMs(0);
+    int sizeBytes = 0;
+    for (int count = 0; count < 100 && sizeBytes == 0; count++) {
+      sizeBytes = sendFetch(busy, 1, request).get("orders");
+      busy.runForMillis(200);
+    }
+    assertThat(sizeBytes).isPositive();
+  }
+
+  @Test
   void deletesNoObjectBeforeIsrHasSyncedEarliestOffset() {
     scenario.cluster.stopCheckingHistory();
     List<String> values = tier.produceRemoteValues("value", 10);
@@ -243,6 +269,8 @@ class TierFaultTest {
     scenario
         .getControllerMachines()
         .forEach(machine -> machine.getClock().jumpWallClock(Duration.ofDays(-1)));
+    // Those clocks confirm no time, so only the size can evict records.
+    tier.recovery.configureTopic("local.retention.bytes", "0");
     tier.moveReplicas(1);
     List<String> values = new ArrayList<>(tier.produceRemoteValues("backup", 6));
     Set<String> backupKeys = Set.copyOf(store.getObjects().keySet());
@@ -366,6 +394,34 @@ class TierFaultTest {
 
   /** Sends one request that may wait for 500 ms, and returns the size of each topic's records. */
   private Map<String, Integer> fetchRecordBytes(int brokerId, Map<TopicPartition, Long> offsets) {
+    return sendFetch(scenario, brokerId, createFetch(offsets));
+  }
+
+  /** Takes one batch at a time, so that each leaves a pinned block behind. */
+  private static void fetchRandomOffsets(
+      Scenario scenario, SimulatedClient client, RandomGenerator random) {
+    long offset = random.nextLong(100, 300);
+    fetchUntilServed(scenario, client, offset, () -> fetchRandomOffsets(scenario, client, random));
+  }
+
+  private static void fetchUntilServed(
+      Scenario scenario, SimulatedClient client, long offset, Runnable onServed) {
+    client.fetchRecords(
+        1,
+        scenario.partition,
+        -1,
+        offset,
+        1,
+        outcome -> {
+          if (outcome.getResult().isEmpty()) {
+            fetchUntilServed(scenario, client, offset, onServed);
+          } else {
+            onServed.run();
+          }
+        });
+  }
+
+  private static FetchRequestData createFetch(Map<TopicPartition, Long> offsets) {
     var request = new FetchRequestData().setMaxWaitMs(500).setMinBytes(1);
     offsets.forEach(
         (partition, offset) ->
@@ -379,6 +435,11 @@ class TierFaultTest {
                                 new FetchRequestData.FetchPartition()
                                     .setFetchOffset(offset)
                                     .setPartitionMaxBytes(1 << 20)))));
+    return request;
+  }
+
+  private static Map<String, Integer> sendFetch(
+      Scenario scenario, int brokerId, FetchRequestData request) {
     FetchResponseData response =
         scenario
             .<FetchResponseData>callClient(
