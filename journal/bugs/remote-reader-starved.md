@@ -1,9 +1,11 @@
 # A consumer of remote records starved while the cache was full
 
-**Symptom** A seed's consumer got no record for 30 s without faults, while searches by timestamp kept the tier's cache full.
+**Found by:** the simulator.
 
-**Cause** A read without space in `ObjectCache` polled for it, and only while its request lasted. Smaller loads, read-ahead and longer requests always took the space first.
+**Symptom:** A seed's consumer got no record for 30 s without faults, while searches by timestamp kept the tier's cache full.
 
-**Fix** Loads wait in one queue, which outlives their requests. Read-ahead starts only while that queue is empty.
+**Cause:** A read without space in `ObjectCache` polled for it, and only while its request lasted. Smaller loads, read-ahead and longer requests always took the space first.
 
-**Test** `TierFaultTest.servesConsumerThatNeverWaitsWhileOthersFillCache`
+**Fix:** Loads wait in one queue, which outlives their requests. Read-ahead starts only while that queue is empty.
+
+**Test:** `TierFaultTest.servesConsumerThatNeverWaitsWhileOthersFillCache`
