@@ -24,13 +24,37 @@ public final class SegmentClasses {
 
   private static final long MAX_BOUNDED_MILLIS = TimeUnit.DAYS.toMillis(200);
 
-  /** Below this size in one segment, the search in its index reads more than the batches. */
-  private static final long MAX_SPARSE_BYTES = 16 << 10;
+  /** How much of a log one checkpoint has. The ranges overlap, so that a log rarely changes. */
+  private enum Density {
+    /** Merging these copies so little that each log soon has blocks of several pages. */
+    VERY_SPARSE(65, 0, 4 << 10),
+    SPARSE(1, 1 << 10, 64 << 10),
+    /** Below this minimum, the search in a segment's index reads more than the batches. */
+    DENSE(0, 16 << 10, Long.MAX_VALUE);
 
-  private static final long MIN_DENSE_BYTES = 64 << 10;
+    /** What this density adds to twice the lifetime. */
+    final int classOffset;
 
-  /** A log leaves a sparse class at once if a checkpoint has this much of it. */
-  private static final long MIN_BULK_BYTES = 1 << 20;
+    final long minBytes;
+    final long maxBytes;
+
+    Density(int classOffset, long minBytes, long maxBytes) {
+      this.classOffset = classOffset;
+      this.minBytes = minBytes;
+      this.maxBytes = maxBytes;
+    }
+
+    static Density fromClass(int segmentClass) {
+      return segmentClass >= VERY_SPARSE.classOffset ? VERY_SPARSE : isSparse(segmentClass) ? SPARSE : DENSE;
+    }
+
+    static Density fromSize(long sizeBytes) {
+      return sizeBytes >= DENSE.minBytes ? DENSE : sizeBytes >= SPARSE.minBytes ? SPARSE : VERY_SPARSE;
+    }
+  }
+
+  /** A log leaves a sparse class at once if a checkpoint has this many times its maximum. */
+  private static final int BULK_FACTOR = 16;
 
   /** Any other change of density needs this many checkpoints in a row. */
   private static final int MIN_MISMATCH_COUNT = 4;
@@ -60,17 +84,17 @@ public final class SegmentClasses {
     if (retention == null || countRuns(extents) >= Math.max(2, extentLimit / 4)) {
       return currentClass;
     }
-    boolean isSparse = isSparse(currentClass);
-    boolean isMismatch = isSparse ? sizeBytes >= MIN_DENSE_BYTES : sizeBytes < MAX_SPARSE_BYTES;
+    Density density = Density.fromClass(currentClass);
+    boolean isMismatch = sizeBytes < density.minBytes || sizeBytes >= density.maxBytes;
     log.densityMismatchCount = isMismatch ? log.densityMismatchCount + 1 : 0;
     if (isMismatch
         && (currentClass == UNCLASSIFIED
-            || sizeBytes >= MIN_BULK_BYTES
+            || sizeBytes / BULK_FACTOR >= density.maxBytes
             || log.densityMismatchCount >= MIN_MISMATCH_COUNT)) {
-      isSparse = !isSparse;
+      density = Density.fromSize(sizeBytes);
       log.densityMismatchCount = 0;
     }
-    return 2 * classifyLifetime(retention) + (isSparse ? 1 : 0);
+    return 2 * classifyLifetime(retention) + density.classOffset;
   }
 
   private static int classifyLifetime(Retention retention) {

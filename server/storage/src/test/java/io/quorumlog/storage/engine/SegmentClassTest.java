@@ -1,5 +1,7 @@
 package io.quorumlog.storage.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -41,13 +43,14 @@ class SegmentClassTest {
     harness.store.raiseFeatureLevel(FeatureLevels.LATEST);
   }
 
-  @Test
-  void replaysOneSlowPartitionWithinFourTimesItsSize() {
+  /** The other 300 kB of each checkpoint belong to one dense log, or to many sparse ones. */
+@ParameterizedTest @ValueSource(ints = {1, 25}) void replaysOneSlowPartitionWithinFourTimesItsSize(int otherCount) {
+
     int checkpointCount = 400;
     int slowCount = 40;
     for (int round = 0; round < checkpointCount; round++) {
       IntStream.range(0, slowCount).forEach(index -> appendCommitted(index, 400));
-      appendCommitted(slowCount, 300_000);
+      IntStream.range(0, otherCount).forEach(index -> appendCommitted(slowCount + index, 300_000 / otherCount));
       harness.waitForCheckpoint();
     }
     harness.restartAfterPowerLoss();
