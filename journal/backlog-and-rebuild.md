@@ -38,7 +38,7 @@ A rebuild of more than five minutes also gets leaderships back, which no run her
 
 The window is fixed at 512 KiB per peer and moves at 50 MiB/s, whatever the hardware allows. A draft multiplies both by a factor from 1 to 32. Every 50 ms the factor grows by a tenth, or shrinks by 30%
 if the slowest live acknowledgement exceeded 1.5 times its average without a backlog. It also copies the partitions with the fewest in-sync replicas first. It passed the simulated tests of
-catch-up and moves, but was never timed, and a larger window also affects the return of a broker. So it is not in use. Rebuilt data would still pass through the WAL.
+catch-up and moves, but was never timed, and a larger window also affects the return of a broker. [Its successor](rebuild.md) is in use.
 
 ## Checkpoints and syncs
 

@@ -60,7 +60,7 @@ file and took the credit. The row after that is worse for 200 rounds, where a fe
 
 With 600 MB of which half expired after 5 s, the broker wrote 2.85 bytes per byte before and 2.41 with classes, and its segments held 1.11 and 1.00 times the live data.
 
-## Checkpoints are bounded, not incremental
+## Checkpoints were first bounded, not incremental
 
 | In the same runs | 200 rounds | 2,000 rounds |
 |---|---|---|
@@ -73,4 +73,33 @@ The old code had the same ratios here, because each log had reached its 64 exten
 Moving the extents to a file that only some checkpoints rewrite was designed and not built. By calculation, 1,500 logs have 750 kB of extents, so both copies cost 5% of a 32 MiB checkpoint, and the file would
 save about three of those points. It would add two files whose loss discards every log, and a second list of extents in the heap.
 
-**Still proportional to the data:** the list of segments, at about 15 bytes each, and one background read of all segment indexes after each start, which is 0.2% of the data.
+## Incremental checkpoints
+
+That calculation left out the segments: 30,000 to 60,000 of them at 1.8 TB add about 1 MB to each copy.
+
+| Option | Result |
+|---|---|
+| Each checkpoint holds its difference from a base file | Not built. The difference grows until the next base, so the mean cost follows the square root of the base's size |
+| Append differences to the checkpoint file | Not built. A torn last record and a damaged one look alike |
+| Append them to a manifest, whose size and checksum the checkpoint holds | Chosen. The rename stays the only commit, and the writer keeps only references to the previous immutable lists. It costs two syncs, so a small store has no manifest |
+
+One real 512 MiB broker got 4 kB records in 1,200 skewed partitions and 100-byte ones in 300 slow partitions, with a checkpoint for about every 32 MB. Each figure is one run on an overloaded machine, so only sizes compare.
+A restart follows SIGKILL and the eviction of the page cache, and has the range of three.
+
+| | 2.1 GB | 5.4 GB | 21 GB |
+|---|---|---|---|
+| Bytes per checkpoint and copy, before | 735 kB | 821 kB | 837 kB |
+| With the manifest, its replacements included | 223 kB | 222 kB | 215 kB |
+| Live heap, before; after | 18.0; 17.9 MB | 19.0; 18.5 MB | 19.1; 19.1 MB |
+| Restart, before | 0.7-1.0 s | 0.5-0.7 s | 0.8-1.4 s |
+| Restart, after | 0.9-1.2 s | 1.3 s | 0.9-1.0 s |
+
+Extrapolated to 1.8 TB, a checkpoint stays near 220 kB instead of 2 MB, and the segment lists add about 3 MB of heap. Restarts may have become slower: a manifest can hold twice the entries, which a cold JVM decodes.
+
+**Still proportional to the data:** the segment list in the heap, the directory listings of a start, one background read of all segment indexes after it, which is 0.2% of the data, and a log's aborted transactions.
+
+## Slow partitions beside moderate ones
+
+**Wrong guess: that two densities were enough.** The earlier runs had only slow partitions and one bulk partition. In the run above, replaying a slow partition read 24 to 178 times its bytes, for the second and third partitions that one process read.
+Most of the 1,200 other logs were sparse too, so that class held much of the data, and its merges had neither the credit nor the time. Logs with less than 1 KiB per checkpoint now have a class of their own.
+In `SegmentClassTest` with 25 moderate logs (simulated), the ratio fell from 9.3 to below 4.

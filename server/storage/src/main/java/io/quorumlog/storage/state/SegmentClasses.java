@@ -45,11 +45,15 @@ public final class SegmentClasses {
     }
 
     static Density fromClass(int segmentClass) {
-      return segmentClass >= VERY_SPARSE.classOffset ? VERY_SPARSE : isSparse(segmentClass) ? SPARSE : DENSE;
+      return segmentClass >= VERY_SPARSE.classOffset
+          ? VERY_SPARSE
+          : isSparse(segmentClass) ? SPARSE : DENSE;
     }
 
     static Density fromSize(long sizeBytes) {
-      return sizeBytes >= DENSE.minBytes ? DENSE : sizeBytes >= SPARSE.minBytes ? SPARSE : VERY_SPARSE;
+      return sizeBytes >= DENSE.minBytes
+          ? DENSE
+          : sizeBytes >= SPARSE.minBytes ? SPARSE : VERY_SPARSE;
     }
   }
 

@@ -1,7 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Even partition indexes belong to one topic, and odd ones to another. */
 class SegmentClassTest {
@@ -44,13 +44,16 @@ class SegmentClassTest {
   }
 
   /** The other 300 kB of each checkpoint belong to one dense log, or to many sparse ones. */
-@ParameterizedTest @ValueSource(ints = {1, 25}) void replaysOneSlowPartitionWithinFourTimesItsSize(int otherCount) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 25})
+  void replaysOneSlowPartitionWithinFourTimesItsSize(int otherCount) {
 
     int checkpointCount = 400;
     int slowCount = 40;
     for (int round = 0; round < checkpointCount; round++) {
       IntStream.range(0, slowCount).forEach(index -> appendCommitted(index, 400));
-      IntStream.range(0, otherCount).forEach(index -> appendCommitted(slowCount + index, 300_000 / otherCount));
+      IntStream.range(0, otherCount)
+          .forEach(index -> appendCommitted(slowCount + index, 300_000 / otherCount));
       harness.waitForCheckpoint();
     }
     harness.restartAfterPowerLoss();
