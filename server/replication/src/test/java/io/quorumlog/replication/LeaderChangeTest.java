@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
+import io.quorumlog.runtime.Service;
+import io.quorumlog.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -348,5 +350,29 @@ class LeaderChangeTest {
         .isEqualTo(Errors.NONE);
     assertThat(cluster.getEventCount("direct_start_refused")).isOne();
     assertThat(cluster.getBroker(3).getLog(partition).getEndOffset()).isEqualTo(3);
+  }
+
+  /** The acknowledgement of the refused entry must not release the catch-up before the start. */
+  @Test
+  void sendsNoBacklogThatOvertakesTheStartAfterARefusedDirectStart() {
+    SimulatedNetwork network = cluster.simulator.getNetwork();
+    cluster.appendValues(partition, 10);
+    cluster.cutLinks(1, 3);
+    cluster.startAppend(1, partition, 11);
+    cluster.runMillis(20);
+    // Broker 3 leaves the ISR while its position and its acknowledgement are delayed.
+    network.delayService(
+        cluster.getMachine(3), cluster.getMachine(2), Service.REPLICATION, Duration.ofMillis(200));
+    cluster.crashAndFence(1);
+    cluster.waitForLeader(partition, 2);
+    cluster.runMillis(20);
+    cluster.controller.changePartition(partition, 2, 2);
+    cluster.runMillis(20);
+    network.delayService(
+        cluster.getMachine(2), cluster.getMachine(3), Service.REPLICATION, Duration.ofMillis(250));
+
+    cluster.waitForIsr(partition, 2, 3);
+    assertThat(cluster.getEventCount("direct_start_refused")).isOne();
+    assertThat(cluster.getEventCount("leader_refused")).isZero();
   }
 }

@@ -58,7 +58,8 @@ public final class AppendEntry {
     }
   }
 
-  void readEntry(ByteBuf input) {
+  /** Reads the fields before the batches, and returns the size of those. */
+  int readHeader(ByteBuf input) {
     sessionId = Varints.readLong(input);
     fromOffset = Varints.readLong(input);
     highWatermark = fromOffset + Varints.readLong(input);
@@ -66,7 +67,11 @@ public final class AppendEntry {
     startOffset = Math.abs(signedStartOffset);
     earliestOffset = signedStartOffset < 0 ? Varints.readLong(input) : startOffset;
     tombstoneHorizon = Varints.readLong(input);
-    int sizeBytes = Varints.readLength(input);
+    return Varints.readLength(input);
+  }
+
+  void readEntry(ByteBuf input) {
+    int sizeBytes = readHeader(input);
     // A leader's batches have this class too, so the JIT inlines the log's many header reads.
     batches =
         sizeBytes == 0

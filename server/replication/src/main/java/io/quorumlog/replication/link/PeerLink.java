@@ -244,13 +244,19 @@ public final class PeerLink {
     if ((flags & ~ALL_FLAGS) != 0) {
       throw new MalformedMessageException("replication frame has flags=" + flags);
     }
-    peerPressureGrade = flags >> PRESSURE_SHIFT;
-    tickClock.advanceTo(Varints.readLong(frame));
+    long clockNanos = Varints.readLong(frame);
     long ackedSequence = Varints.readLong(frame);
-    peerWalPosition = Varints.readLong(frame);
+    long walPosition = Varints.readLong(frame);
+    List<ControlMessage> controls = new ArrayList<>();
     for (int remaining = Varints.readLength(frame); remaining > 0; remaining--) {
-      dispatchControl(ControlMessage.CODEC.decode(frame));
+      controls.add(ControlMessage.CODEC.decode(frame));
     }
+    // No part of a frame takes effect unless all of it can be decoded.
+    receiveStream.checkEntries(frame);
+    peerPressureGrade = flags >> PRESSURE_SHIFT;
+    tickClock.advanceTo(clockNanos);
+    peerWalPosition = walPosition;
+    controls.forEach(this::dispatchControl);
     while (frame.isReadable()) {
       receiveStream.handleEntry(frame);
     }

@@ -81,6 +81,15 @@ public final class ReceiveStream {
     }
   }
 
+  /** Throws unless the rest of {@code frame} consists of whole entries. It consumes nothing. */
+  void checkEntries(ByteBuf frame) {
+    int startIndex = frame.readerIndex();
+    while (frame.isReadable()) {
+      frame.skipBytes(entry.readHeader(frame));
+    }
+    frame.readerIndex(startIndex);
+  }
+
   /**
    * Reads one entry. That of a closed session is skipped, as its {@code Close} tells the leader.
    */

@@ -362,7 +362,8 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     } else if (isStarted && sequence <= acceptedSequence && endOffset >= caughtUpOffset) {
       follower.handleSynced(startOffset, endOffset);
     }
-    if (state == State.CATCHING_UP && unackedEntryCount == 0) {
+    // An entry that is still to be written follows the start, which the catch-up must not overtake.
+    if (state == State.CATCHING_UP && unackedEntryCount == 0 && !ackNeeded) {
       catchUp.enqueueSession(link, this);
     }
     leader.advanceHighWatermark();
