@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import java.util.Iterator;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.BrokerTransitions;
@@ -178,10 +179,21 @@ final class Leadership {
   }
 
   /**
-   * Fences and unfences in one batch. Parts of {@code decision} that the pending image has
-   * overtaken are skipped, and those that do not fit follow in the next decision.
+   * Fences and unfences, in one batch if that fits. Parts of {@code decision} that the pending image
+   * has overtaken are skipped. Further failures follow at once, before any ISR proposal, because a
+   * fencing costs far less than the shrinks that it replaces. Recoveries that do not fit follow in
+   * the next decision.
    */
   void handleFencingDecision(FencingDecision decision, Runnable onCommit) {
+    Iterator<FencingDecision.Failure> failures = sortByCell(decision.failures()).iterator();
+    do {
+      appendFencingBatch(decision, failures);
+    } while (failures.hasNext());
+    pipeline.runAfterCommit(onCommit);
+  }
+
+  /** Takes as many of {@code failures} as one batch admits. */
+  private void appendFencingBatch(FencingDecision decision, Iterator<FencingDecision.Failure> failures) {
     IntUnaryOperator leaderCounts =
         brokerId ->
             decision.suspectedBrokerIds().contains(brokerId)
@@ -191,10 +203,11 @@ final class Leadership {
     BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);
     transitions.setSurvivors(decision.survivorIdsByFailedId());
 
-    for (FencingDecision.Failure failure : sortByCell(decision.failures())) {
+    while (failures.hasNext() && !transitions.isFull()) {
+      FencingDecision.Failure failure = failures.next();
       BrokerRegistration broker =
           findIncarnation(failure.broker().brokerId(), failure.broker().brokerEpoch());
-      if (broker != null && broker.state() != State.FENCED && !transitions.isFull()) {
+      if (broker != null && broker.state() != State.FENCED) {
         LOG.warn(
             NodeEvent.FENCING_DECIDED.getMarker(),
             "Fencing broker {} with brokerEpoch={}: {}",
@@ -229,7 +242,6 @@ final class Leadership {
       pipeline.runAfterCommit(Leadership::logCommit);
     }
     context.runtime().countEvent("controller.fencing_batch");
-    pipeline.runAfterCommit(onCommit);
   }
 
   /** The brokers of a cell share topics, so one batch for all of them copies each topic once. */
