@@ -40,7 +40,7 @@ planning 35%, the tracker 20%, the log line 16%, applying 16% and encoding 13%.
 | Let the fencing record imply the ISR changes, so that only leader changes are listed | A third of the planning and bytes | It changes the replay rule, and each broker still rewrites every chunk |
 | Give a broker only its own cell's changes | A broker's cost would follow its cell | Every broker answers Metadata for all topics |
 
-So each broker still applies every change of the cluster, in entries of about 100,000. A restart still loads the whole snapshot, and the balancer still builds its whole model every 5 s, on its own thread.
+[Partition groups](partition-groups.md) later built the first option, and shrank each change. At the time, each broker still applied every change of the cluster, in entries of about 100,000. A restart loads the whole snapshot, and the balancer builds its whole model every 5 s, on its own thread.
 
 ## The offsets topic
 

@@ -1,6 +1,5 @@
 package io.quorumlog.controller;
 
-import java.util.Iterator;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controller.leadership.BrokerTransitions;
@@ -20,6 +19,7 @@ import io.quorumlog.raft.QuorumDescription;
 import io.quorumlog.raft.VoterChange;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -179,10 +179,10 @@ final class Leadership {
   }
 
   /**
-   * Fences and unfences, in one batch if that fits. Parts of {@code decision} that the pending image
-   * has overtaken are skipped. Further failures follow at once, before any ISR proposal, because a
-   * fencing costs far less than the shrinks that it replaces. Recoveries that do not fit follow in
-   * the next decision.
+   * Fences and unfences, in one batch if that fits. Parts of {@code decision} that the pending
+   * image has overtaken are skipped. Further failures follow at once, before any ISR proposal,
+   * because a fencing costs far less than the shrinks that it replaces. Recoveries that do not fit
+   * follow in the next decision.
    */
   void handleFencingDecision(FencingDecision decision, Runnable onCommit) {
     Iterator<FencingDecision.Failure> failures = sortByCell(decision.failures()).iterator();
@@ -193,7 +193,8 @@ final class Leadership {
   }
 
   /** Takes as many of {@code failures} as one batch admits. */
-  private void appendFencingBatch(FencingDecision decision, Iterator<FencingDecision.Failure> failures) {
+  private void appendFencingBatch(
+      FencingDecision decision, Iterator<FencingDecision.Failure> failures) {
     IntUnaryOperator leaderCounts =
         brokerId ->
             decision.suspectedBrokerIds().contains(brokerId)
