@@ -27,6 +27,16 @@ Two kinds of old data are still read by the server, because no node can convert 
 
 A first plan was to convert only clusters below level 5. But a level 5 cluster keeps an older snapshot until it takes the next one, so every upgrade runs the converter.
 
+## Between two real releases
+
+`verify --upgrade-from` found no defect between 0.6.0 and 0.7.0, with kills and cuts (seed 1), or with wiped brokers and replaced controllers (seed 2).
+
+One run of `upgrade` and `upgrade --rollback` had 3 controllers, 12 brokers in one cell, 1,200 partitions and 6,000 records/s from stock clients. No send failed, and all 2.5 million records were correct.
+The upgrade took 108 s and the rollback 106 s: 4 s for each controller, 17 s for the first broker with its leaderships, and 4 to 8 s for each further one.
+The machine had about four runnable threads per core, so its worst latency of 3.9 s says nothing about the stall of a restart.
+
+With 400 brokers, the command waited 45 s after its first broker for the leaderships of brokers that it had not restarted. It now waits only for the selected ones, for at most `--node-timeout`.
+
 ## Not done
 
 - `WireFormatTest` does not cover hand-encoded link headers and entries.

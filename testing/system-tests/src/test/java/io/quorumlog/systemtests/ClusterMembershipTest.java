@@ -25,10 +25,10 @@ class ClusterMembershipTest {
   void refusesUnknownFeatureLevelAndReplacesEveryController() throws Exception {
     runCluster("start --controllers 1 --brokers 1 --base-port " + basePort).getSuccessfulOutput();
     runTool("TopicCommand", "--create --topic parcels").getSuccessfulOutput();
-    Commands.Result refusal = runTool("FeatureCommand", "upgrade --feature quorumlog.version=7");
+    Commands.Result refusal = runTool("FeatureCommand", "upgrade --feature quorumlog.version=8");
     assertThat(refusal.exitStatus()).isNotZero();
     assertThat(refusal.output())
-        .contains("controller 9001 supports 5 to 6; broker 1 supports 5 to 6");
+        .contains("controller 9001 supports 6 to 7; broker 1 supports 6 to 7");
 
     runCluster("add-node --role controller --id 9002").getSuccessfulOutput();
     runCluster("remove-node 9001").getSuccessfulOutput();
@@ -44,7 +44,7 @@ class ClusterMembershipTest {
     runCluster("remove-node 2").getSuccessfulOutput();
     runTool("TopicCommand", "--delete --topic parcels").getSuccessfulOutput();
     assertThat(runTool("FeatureCommand", "describe").getSuccessfulOutput())
-        .containsPattern("quorumlog.version.*FinalizedVersionLevel: 6");
+        .containsPattern("quorumlog.version.*FinalizedVersionLevel: 7");
   }
 
   private ClusterDirectory getDirectory() {

@@ -7,6 +7,7 @@ import io.quorumlog.common.Release;
 import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,6 +51,45 @@ class PreviousReleaseTest {
               .map(line -> line.contains("release " + Release.NUMBER) ? "new " : "old ")
               .collect(Collectors.joining());
       assertThat(startKinds).as("starts of node %d", node.id()).matches("((old )+(new )+){2}");
+    }
+  }
+
+  /** Each release's command queries the nodes of the other, and restarts them. */
+  @Test
+  void commandsUpgradeAndRollBack(@TempDir Path directory) throws Exception {
+    List<String> previous = List.of(buildPreviousRelease().resolve("bin/quorumlog").toString());
+    try {
+      Commands.runProgram(
+              "",
+              previous,
+              "cluster",
+              "start",
+              "--dir",
+              directory,
+              "--controllers=1",
+              "--brokers=2",
+              "--base-port",
+              FreePorts.findBasePort(5))
+          .getSuccessfulOutput();
+
+      assertThat(
+              Commands.runQuorumlog("upgrade", "--dir", directory, "--ignore-unreplicated")
+                  .getSuccessfulOutput())
+          .contains("3 of 3 nodes run release " + Release.NUMBER);
+      assertThat(
+              Commands.runProgram(
+                      "",
+                      previous,
+                      "upgrade",
+                      "--rollback",
+                      "--dir",
+                      directory,
+                      "--ignore-unreplicated")
+                  .getSuccessfulOutput())
+          .contains("3 of 3 nodes run release")
+          .doesNotContain("nodes run release " + Release.NUMBER);
+    } finally {
+      Commands.runQuorumlog("cluster", "stop", "--dir", directory);
     }
   }
 

@@ -4,6 +4,8 @@ import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.protocol.admin.BrokerStatus;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record RollingRestart(
     StopCheck check, Restarter restarter, @Nullable Integer maxBrokerCount, Progress progress) {
+  private static final Duration NO_TIMEOUT = ChronoUnit.FOREVER.getDuration();
+
   /** Stops and starts processes. */
   @FunctionalInterface
   public interface Restarter {
@@ -54,7 +58,7 @@ public record RollingRestart(
     if (selectedIds.isEmpty()) {
       restartRemainingBrokers(brokerIds);
     } else {
-      waitForPreferredLeaders();
+      waitForPreferredLeaders(brokerIds, NO_TIMEOUT);
     }
   }
 
@@ -75,7 +79,7 @@ public record RollingRestart(
   private void restartRemainingBrokers(Set<Integer> restartedIds)
       throws IOException, InterruptedException {
     while (true) {
-      waitForPreferredLeaders();
+      waitForPreferredLeaders(restartedIds, NO_TIMEOUT);
       Map<Integer, BrokerStatus> remaining = OperationsClient.readBrokers(check.admin(), Set.of());
       remaining.keySet().removeIf(brokerId -> BrokerIds.sharesNode(brokerId, restartedIds));
       if (remaining.isEmpty()) {
@@ -190,15 +194,21 @@ public record RollingRestart(
     }
   }
 
-  void waitForPreferredLeaders() throws InterruptedException {
-    Set<Integer> awaitedIds = Set.of();
-    while (true) {
+  /**
+   * Waits until {@code brokerIds} lead the partitions that prefer them, or lack disk space. Returns
+   * those that do not after {@code timeout}.
+   */
+  Set<Integer> waitForPreferredLeaders(Set<Integer> brokerIds, Duration timeout)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    Set<Integer> awaitedIds = brokerIds;
+    while (!awaitedIds.isEmpty()) {
       List<BrokerStatus> brokers =
           OperationsClient.readBrokers(check.admin(), awaitedIds).values().stream()
               .filter(broker -> broker.missingLeadershipCount() > 0)
               .toList();
       if (brokers.isEmpty()) {
-        return;
+        break;
       }
       awaitedIds = selectIds(brokers, _ -> true);
       int partitionCount = brokers.stream().mapToInt(BrokerStatus::missingLeadershipCount).sum();
@@ -206,11 +216,15 @@ public record RollingRestart(
         progress.reportStep(
             "Brokers %s lack disk space, so other replicas lead %d of their partitions."
                 .formatted(awaitedIds, partitionCount));
-        return;
+        break;
+      }
+      if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) > 0) {
+        return awaitedIds;
       }
       waitForNextPoll(
           "%d partitions have yet to return to their preferred leaders".formatted(partitionCount));
     }
+    return Set.of();
   }
 
   private void waitForNextPoll(String status) throws InterruptedException {

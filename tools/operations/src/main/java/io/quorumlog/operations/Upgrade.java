@@ -48,11 +48,21 @@ record Upgrade(
     if (!inactiveIds.isEmpty()) {
       // Together, because each may need the others to catch up.
       monitoredRestart.restartOnceSafe(inactiveIds);
+      inventory = monitor.waitForUpgradedNodes();
     }
     // Also finds the nodes that have joined meanwhile.
     do {
-      restartPendingNodes(monitoredRestart, monitor.waitForUpgradedNodes());
-      monitoredRestart.waitForPreferredLeaders();
+      restartPendingNodes(monitoredRestart, inventory);
+      Set<Integer> awaitedIds =
+          monitoredRestart.waitForPreferredLeaders(
+              inventory.selectIds(this::isSelectedBroker), nodeTimeout);
+      if (!awaitedIds.isEmpty()) {
+        restart
+            .progress()
+            .reportStep(
+                "Brokers %s do not lead all their partitions yet. They may be slow."
+                    .formatted(Lists.abbreviateList(awaitedIds)));
+      }
       inventory = monitor.waitForUpgradedNodes();
     } while (!inventory.selectIds(this::isPending).isEmpty());
     reportReleases(inventory);
@@ -71,7 +81,9 @@ record Upgrade(
     Set<Integer> upgradedBrokerIds =
         inventory.selectIds(
             node -> !node.isController() && node.isActive() && node.runsRelease(target.number()));
-    monitoredRestart.waitForBrokers(upgradedBrokerIds);
+    monitoredRestart.waitForBrokers(
+        inventory.selectIds(
+            node -> isSelectedBroker(node) && upgradedBrokerIds.contains(node.nodeId())));
     monitoredRestart.restartControllers(inventory.selectIds(this::isPending)::contains);
     var brokerIds = inventory.selectIds(node -> !node.isController() && isPending(node));
     if (!isRollback && upgradedBrokerIds.isEmpty() && !brokerIds.isEmpty()) {
@@ -79,8 +91,13 @@ record Upgrade(
       // cell.
       int firstId = brokerIds.first();
       brokerIds.removeIf(brokerId -> BrokerIds.haveSameNode(brokerId, firstId));
-      monitoredRestart.restartBrokers(Set.of(firstId), Set.of(), _ -> {});
-      monitoredRestart.waitForPreferredLeaders();
+      Set<Integer> canaryIds = Set.of(firstId);
+      monitoredRestart.restartBrokers(canaryIds, Set.of(), _ -> {});
+      if (!monitoredRestart.waitForPreferredLeaders(canaryIds, nodeTimeout).isEmpty()) {
+        throw UpgradeMonitor.createFailure(
+            "brokers %s do not lead their partitions after %d s"
+                .formatted(canaryIds, nodeTimeout.toSeconds()));
+      }
     }
     monitoredRestart.restartBrokers(brokerIds, Set.of(), _ -> {});
   }
@@ -137,8 +154,15 @@ record Upgrade(
   }
 
   private boolean isPending(ProcessInventory.Node node) {
-    return (selectedIds.isEmpty() || BrokerIds.sharesNode(node.nodeId(), selectedIds))
-        && !node.runsRelease(target.number());
+    return isSelected(node) && !node.runsRelease(target.number());
+  }
+
+  private boolean isSelectedBroker(ProcessInventory.Node node) {
+    return isSelected(node) && !node.isController();
+  }
+
+  private boolean isSelected(ProcessInventory.Node node) {
+    return selectedIds.isEmpty() || BrokerIds.sharesNode(node.nodeId(), selectedIds);
   }
 
   private void reportReleases(ProcessInventory inventory) {

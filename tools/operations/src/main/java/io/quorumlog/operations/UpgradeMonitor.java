@@ -17,8 +17,10 @@ import java.util.Set;
  * release} and stays active in the same process.
  */
 final class UpgradeMonitor implements RollingRestart.Restarter {
-  /** Each check connects to every node. */
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  /** Each check connects to every node, so it also takes at most a fifth of the time. */
+  private static final Duration MIN_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  private static final int CHECK_INTERVAL_FACTOR = 4;
 
   private final RollingRestart restart;
   private final String release;
@@ -33,7 +35,7 @@ final class UpgradeMonitor implements RollingRestart.Restarter {
   /** The upgraded nodes whose new process has not answered yet. */
   private final Set<Integer> startingIds = new HashSet<>();
 
-  private long checkNanos = System.nanoTime();
+  private long nextCheckNanos = System.nanoTime() + MIN_CHECK_INTERVAL.toNanos();
 
   UpgradeMonitor(
       RollingRestart restart, String release, Duration nodeTimeout, ProcessInventory inventory) {
@@ -63,7 +65,7 @@ final class UpgradeMonitor implements RollingRestart.Restarter {
 
   @Override
   public void checkRestartedNodes() throws InterruptedException {
-    if (System.nanoTime() - checkNanos > CHECK_INTERVAL.toNanos()) {
+    if (System.nanoTime() - nextCheckNanos > 0) {
       waitForUpgradedNodes();
     }
   }
@@ -72,8 +74,13 @@ final class UpgradeMonitor implements RollingRestart.Restarter {
   ProcessInventory waitForUpgradedNodes() throws InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
+      long queryNanos = System.nanoTime();
       ProcessInventory inventory = OperationsClient.readInventory(restart.check().admin());
-      checkNanos = System.nanoTime();
+      long checkNanos = System.nanoTime();
+      nextCheckNanos =
+          checkNanos
+              + Math.max(
+                  MIN_CHECK_INTERVAL.toNanos(), CHECK_INTERVAL_FACTOR * (checkNanos - queryNanos));
       inventory.nodesById().values().forEach(this::checkProcess);
       Set<Integer> inactiveIds =
           inventory.selectIds(
@@ -111,7 +118,7 @@ final class UpgradeMonitor implements RollingRestart.Restarter {
     }
   }
 
-  private static StartupException createFailure(String cause) {
+  static StartupException createFailure(String cause) {
     return new StartupException(
         "the upgrade has stopped, because %s. Check the node's log and installation, and then repeat this command, or run 'quorumlog upgrade --rollback' of the previous release"
             .formatted(cause));
