@@ -103,3 +103,5 @@ Extrapolated to 1.8 TB, a checkpoint stays near 220 kB instead of 2 MB, and the 
 **Wrong guess: that two densities were enough.** The earlier runs had only slow partitions and one bulk partition. In the run above, replaying a slow partition read 24 to 178 times its bytes, for the second and third partitions that one process read.
 Most of the 1,200 other logs were sparse too, so that class held much of the data, and its merges had neither the credit nor the time. Logs with less than 1 KiB per checkpoint now have a class of their own.
 In `SegmentClassTest` with 25 moderate logs (simulated), the ratio fell from 9.3 to below 4.
+With that class, the real broker read 10-13 times the bytes of 70 records at 2.1 GB, where a few unmerged segments decide, 2.3-2.5 times at 5.4 GB, and 2.0-2.3 times at 21 GB.
+These are three partitions, each read first after a restart and once the cleaner was idle, so the method differs from that of the earlier figures. That run's restarts took 0.5 to 1.5 s.
