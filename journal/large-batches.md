@@ -4,7 +4,7 @@
 
 With 1 kB records in large batches, three brokers carried less than half of Kafka's bytes, at three times its median latency, and left most cores idle.
 
-## Changes
+## First changes
 
 | Change | Reason |
 |---|---|
@@ -28,8 +28,39 @@ At 300 MB/s all nodes took 6.8 to 7.0 cores instead of 4.0 to 4.1, because small
 **Wrong guess: that the loop was the limit.** The peak did not move. Above it, the loop takes under half a core, and the busiest thread writes segments, at 0.6 to 0.7 core per broker.
 In a profile on another machine, nearly all of that thread's time was in `pwrite`. Goodput then falls to about two thirds of the peak or less, and a checkpoint also copies megabytes of uncommitted batches to its tail file.
 
-## Not built
+## Writing once
 
-**Writing a large batch once.** A design that fits the present files: the sync worker appends large batches to the next checkpoint's segment, and the WAL entry holds
-only the header, the position and a checksum. The checkpoint then adds the small batches and the index to that file. Recovery, the salvage of damaged files and
-segment classes all have to learn of it, and a group commit needs two syncs in parallel.
+[The format](../docs/development/storage-format.md#open-segments) keeps WAL positions, the logs' indexes, extents and the segment's index as they were. Only the location of a position has a second form.
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| Which batches | 32 KiB of one partition in one group commit, in batches from 4 KiB | A size per batch: with 12 producers and 108 partitions, batches have 3 to 30 KB until latency rises. Groups grow under pressure, so a lightly loaded broker keeps its sorted segments |
+| Order of the two syncs | The segment, then the WAL | In parallel: a flipped bit in the last batch would look like a torn write, and an acknowledged record would vanish silently |
+| Batches that are uncommitted at the checkpoint's position | Wait up to 250 ms, and pass the later high watermarks to the checkpoint | Copying them to the tail file writes them three times, and most under overload. Keeping committed batches in the tail would change what the cleaner and repairs may assume |
+| The file's name | A second range of numbers, from 2^30 | A rename at the checkpoint would break the previous checkpoint's WAL and running reads |
+| Parallel writes | Up to four stripes of one file, on reused files | A file per stripe needs a segment class and a sync for each |
+| Blocks | One per batch | Larger blocks need CRCs to be combined, to save 56 bytes |
+
+Completing a file is only an optimization: every checkpoint can copy instead, and those of recovery always do.
+
+The model test found at once that the recovered high watermark can exceed the one at the recovered WAL position. That is intended, so its bound is now the last batch that was ever committed.
+`SegmentClassTest` found that files kept for reuse delayed the removal of deleted records on an idle broker, so they are kept only under heavy load.
+
+**The cost is in replays.** A partition's blocks are as large as its share of a group commit. Eight consumers read a cold backlog of 64 KB batches at 1,530 instead of 2,550 MB/s, and at 2,140 with more readers (one run each, on a shared machine).
+
+## Bytes off the event loop
+
+| Change | Evidence, from profiles on a shared machine |
+|---|---|
+| Links and Fetch responses refer to the cache's chunks. At most half of the chunks can be held that way, and then they copy again | The loop copied each led byte three more times |
+| A link with frames of 128 KiB gets its own thread, which computes and verifies the frames' checksums. Large requests also move their sockets | Reading, joining and verifying frames were 23% of the loop |
+| The cleaner tolerates a minute of dead bytes while writes exceed its own rate | Rewrites were 46% of the checkpoint thread, and their output expired within seconds |
+| A checkpoint that needs several windows copies small batches from the cache | Reading and verifying the WAL again were a third of that thread |
+| The loop spends at most a tenth of its time on decompression | With zstd in batches of a few KB, that took 3.7 s of the loop per GB, because each request stayed below the inline limit |
+| TLS records reuse their heap buffers | Zeroing them was 10% of a link's thread |
+| Up to 50 ms of the disk's rate may be unsynced | 32 MiB are 13 ms at 2.5 GB/s, and later batches wait as heap copies |
+
+The one copy into the cache stays. Retaining the received frames instead would let a few bytes pin a megabyte, and direct I/O needs an aligned copy anyway.
+
+**Wrong guess: that `pwrite` on tmpfs is slow.** `dd` needs 0.48 s per GB for new pages and 0.25 for overwritten ones, but the profile showed 2 s. A fresh virtual machine's first access to a page faults in the host, at up to 10 s per GB,
+and an overloaded broker keeps growing into such pages. Reused files avoid both costs.
