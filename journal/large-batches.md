@@ -64,3 +64,23 @@ The one copy into the cache stays. Retaining the received frames instead would l
 
 **Wrong guess: that `pwrite` on tmpfs is slow.** `dd` needs 0.48 s per GB for new pages and 0.25 for overwritten ones, but the profile showed 2 s. A fresh virtual machine's first access to a page faults in the host, at up to 10 s per GB,
 and an overloaded broker keeps growing into such pages. Reused files avoid both costs.
+
+## Measurements
+
+All have three brokers that each store every byte, and are **one run each**. "Closed loop" is a generator that resends prebuilt 64 KiB batches, with 31 MB in flight, to 120 partitions with one group. Kafka 4.4 is tuned and does not sync.
+
+| On 32 quiet AMD EPYC cores | Before | After | Kafka |
+|---|---|---|---|
+| `dense` with 120 partitions on tmpfs: highest goodput, MB/s | 662, on memory that had been touched | No valid run; 206 on untouched memory | 1,294 |
+| Closed loop on tmpfs: MB/s; p99 in ms | | 1,579; 35 | |
+| Closed loop on the disk: MB/s; bytes written per stored byte | | 168; 1.02 | 348; 1.00 |
+| 300,000 keyed records/s of 200 bytes on 1,500 partitions: stock p50 and p99 in ms; brokers' cores | | 11 and 24; 4.9 | 185 and 483; 20.1, and it shed records |
+
+| On 8 cores of an overloaded machine, closed loop | Without the bypass | With it | Kafka |
+|---|---|---|---|
+| The disk, with 5 MB of retention: MB/s; bytes written per stored byte | 167; 2.28 | 455; 1.01 | |
+| tmpfs, brokers with 512 MiB: MB/s | | 537 | |
+| tmpfs, TLS everywhere: brokers' CPU-seconds per produced GB | | 13 to 17 | 38 |
+
+**What remains is that one thread at a time can add blocks to a file.** On tmpfs the other stripes spin on its lock, which took 1.8 cores. Where new pages or blocks are slow, as in a fresh virtual machine, a broker
+grows by about 200 MB/s until retention supplies files to reuse. Kafka's many files avoid that. Several files per class, or `fallocate` on a disk, are the next step.
