@@ -55,6 +55,7 @@ In those runs the simulated leaders still proposed about 450,000 shrinks, becaus
 Neither has a timed comparison.
 
 - All batches of one decision are appended at once. A broker that returns within that time is still fenced, which costs one unfencing.
+  The controller decides nothing else meanwhile. For 1.2 million partitions that took under 0.9 s of CPU, but 10 s on a machine with a load average of 150. No node with 1 GiB exited, and there was no election.
 - Requests that shrink an ISR or release an ELR overtake those that only release former members or expand.
 
 ## Short of CPU
