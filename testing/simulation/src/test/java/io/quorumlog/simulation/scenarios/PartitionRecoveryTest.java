@@ -1,5 +1,7 @@
 package io.quorumlog.simulation.scenarios;
 
+import io.quorumlog.metadata.PartitionState;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.broker.BrokerNode;
@@ -177,6 +179,21 @@ class PartitionRecoveryTest {
     scenario.startBrokers(missingId);
     scenario.assertReplicasHold(values);
     assertThat(readDivergedValues(missingId)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("every disk is as after an earlier power loss, and no node has a later position")
+  void electsNobodyAfterPowerLossAndRecentRollbackOfAllReplicas() {
+    produceValues(1);
+    scenario.cluster.stopCheckingHistory();
+    scenario.getControllerMachines().forEach(SimulatedMachine::losePower);
+    SimulatedDisk.Snapshot thirdImage = scenario.getDisk(3).takeSnapshot();
+    rollBackTwoReplicasInPowerLoss();
+    scenario.getDisk(3).restoreSnapshot(thirdImage);
+    scenario.startStoppedNodes();
+    scenario.runForMillis(15_000);
+
+    assertThat(scenario.getState().leaderId()).isEqualTo(PartitionState.NO_LEADER);
   }
 
   @Test
