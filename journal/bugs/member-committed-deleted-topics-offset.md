@@ -15,6 +15,7 @@ was rejected too: it would disturb every pattern subscriber, although most names
 
 **Not covered.** A consumer that assigns its own partitions is no member, so the coordinator cannot know what it has read. That is listed as a client defect:
 on Kafka 4.4.0, a Java 4.4 `assign()` consumer that had read 1,000 records committed 1,000 to the empty successor too. With `group.protocol=consumer` its commit timed out there.
-1,000 further deletions hide the deletion. So did a coordinator change at level 5, which [is no longer supported](../dropping-level-5.md).
+The image lists only 1,000 deletions, and further ones hid the first. A member whose offset precedes an omitted deletion is now also removed if it commits a partition without a stored offset.
+That can cost one needless rebalance. Removing every such member would disturb all groups at a large deletion. A coordinator change also hid the deletion at level 5, which [is no longer supported](../dropping-level-5.md).
 
 **Test.** `RecreatedTopicCommitTest`.

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator;
 
+import io.quorumlog.metadata.TopicDeletions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.MetadataRecord;
@@ -44,6 +45,30 @@ class RecreatedTopicCommitTest {
     convergeGroup(member, new ClassicConsumer(fixture, cooperative));
 
     assertThat(member.client.commitOffset(0, 1000)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesMemberAlthoughLaterDeletionsHaveDisplacedThatOfItsTopic(boolean rebalances) {
+    ClassicConsumer member = joinClassicMember(true);
+    assertThat(member.client.commitOffset(0, 999)).isEqualTo(Errors.NONE);
+    recreateTopic(CoordinatorFixture.TOPIC);
+    displaceListedDeletions();
+    if (rebalances) {
+      convergeGroup(member, new ClassicConsumer(fixture, true));
+    }
+
+    assertThat(member.client.commitOffset(0, 1000)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(administrator.readOffset(0)).isEqualTo(-1);
+  }
+
+  @Test
+  void keepsMemberThroughManyDeletionsOfOtherTopics() {
+    ClassicConsumer member = joinClassicMember(true);
+    assertThat(member.client.commitOffset(0, 999)).isEqualTo(Errors.NONE);
+    displaceListedDeletions();
+
+    assertThat(member.client.commitOffset(0, 1000)).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -95,6 +120,13 @@ class RecreatedTopicCommitTest {
       fixture.runForMillis(100);
     }
     assertThat(members).allMatch(member -> !member.ownedIndexes.isEmpty());
+  }
+
+  private void displaceListedDeletions() {
+    fixture.createTopic("other", 1);
+    for (int count = 0; count <= TopicDeletions.MAX_DELETION_COUNT; count++) {
+      recreateTopic("other");
+    }
   }
 
   private void recreateTopic(String name) {

@@ -191,7 +191,7 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
       return Errors.REBALANCE_IN_PROGRESS;
     }
     ClassicMember member = Objects.requireNonNull(roster.getMember(memberId));
-    if (DeletedTopicPositions.isCommitOutdated(member, offsets, host.getImage())) {
+    if (DeletedTopicPositions.isCommitOutdated(member, offsets, host, groupId)) {
       // Only the loss of its membership makes a cooperative consumer drop its positions.
       rebalance.removeMembers(List.of(member), "committed offsets of a deleted topic", _ -> {});
       return Errors.UNKNOWN_MEMBER_ID;

@@ -1,5 +1,7 @@
 package io.quorumlog.coordinator.classic;
 
+import io.quorumlog.coordinator.state.PartitionSet;
+import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.classic.ConsumerSubscriptions.TopicEntry;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.metadata.ClusterImage;
@@ -10,6 +12,9 @@ import java.util.stream.Collectors;
 /**
  * Detects a member that may hold a position in a deleted topic. Classic consumers track positions
  * by topic name, and would commit it to a new topic of that name.
+ *
+ * <p>The image lists only the latest deletions. If it omits one since the member read its
+ * positions, the member may commit only where the current topic already has an offset.
  */
 final class DeletedTopicPositions {
   private DeletedTopicPositions() {}
@@ -18,26 +23,46 @@ final class DeletedTopicPositions {
   static void handleAssignment(ClassicMember member, String protocolName, ClusterImage image) {
     Set<String> deletedNames =
         member.metadataOffset == 0 ? Set.of() : findDeletedAssignedNames(member, image);
-    byte[] metadata = deletedNames.isEmpty() ? null : member.findMetadata(protocolName);
+    boolean mayBeAnyTopic = member.metadataOffset != 0 && omitsDeletions(member, image);
+    byte[] metadata = deletedNames.isEmpty() && !mayBeAnyTopic ? null : member.findMetadata(protocolName);
     var parsed = metadata == null ? null : ConsumerSubscriptions.parseMetadata(metadata);
     if (parsed == null
         || parsed.ownedPartitions().stream()
-            .noneMatch(entry -> deletedNames.contains(entry.topicName()))) {
+            .noneMatch(entry -> mayBeAnyTopic || deletedNames.contains(entry.topicName()))) {
       member.metadataOffset = image.getEndOffset();
     }
   }
 
   /** Returns whether {@code offsets} include the successor of a topic that the member has read. */
   static boolean isCommitOutdated(
-      ClassicMember member, List<TopicOffsets> offsets, ClusterImage image) {
+      ClassicMember member, List<TopicOffsets> offsets, GroupHost host, String groupId) {
+    ClusterImage image = host.getImage();
     Set<String> deletedNames = findDeletedAssignedNames(member, image);
-    if (deletedNames.isEmpty()) {
+    if (omitsDeletions(member, image)) {
+      if (!host.hasCommittedOffsets(groupId, collectPartitions(offsets))) {
+        return true;
+      }
+    } else if (deletedNames.isEmpty()) {
       member.metadataOffset = image.getEndOffset();
       return false;
     }
     return offsets.stream()
         .map(topic -> image.getTopic(topic.topicId()))
         .anyMatch(topic -> topic != null && deletedNames.contains(topic.getName()));
+  }
+
+  private static boolean omitsDeletions(ClassicMember member, ClusterImage image) {
+    return member.metadataOffset < image.getTopicDeletions().omittedEndOffset();
+  }
+
+  private static PartitionSet collectPartitions(List<TopicOffsets> offsets) {
+    var partitions = new PartitionSet.Builder();
+    for (TopicOffsets topic : offsets) {
+      for (int partitionIndex : topic.partitionIndexes()) {
+        partitions.addPartition(topic.topicId(), partitionIndex);
+      }
+    }
+    return partitions.build();
   }
 
   private static Set<String> findDeletedAssignedNames(ClassicMember member, ClusterImage image) {
