@@ -1,9 +1,9 @@
 package io.quorumlog.coordinator;
 
-import io.quorumlog.metadata.TopicDeletions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.TopicDeletions;
 import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;

@@ -1,8 +1,8 @@
 package io.quorumlog.coordinator.classic;
 
-import io.quorumlog.coordinator.state.PartitionSet;
-import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.classic.ConsumerSubscriptions.TopicEntry;
+import io.quorumlog.coordinator.group.GroupHost;
+import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.metadata.ClusterImage;
 import java.util.List;
@@ -24,7 +24,8 @@ final class DeletedTopicPositions {
     Set<String> deletedNames =
         member.metadataOffset == 0 ? Set.of() : findDeletedAssignedNames(member, image);
     boolean mayBeAnyTopic = member.metadataOffset != 0 && omitsDeletions(member, image);
-    byte[] metadata = deletedNames.isEmpty() && !mayBeAnyTopic ? null : member.findMetadata(protocolName);
+    byte[] metadata =
+        deletedNames.isEmpty() && !mayBeAnyTopic ? null : member.findMetadata(protocolName);
     var parsed = metadata == null ? null : ConsumerSubscriptions.parseMetadata(metadata);
     if (parsed == null
         || parsed.ownedPartitions().stream()

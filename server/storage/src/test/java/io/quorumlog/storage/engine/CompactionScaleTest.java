@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One compacted partition, with all sizes and rates at about a hundredth of the defaults. */
 class CompactionScaleTest {
@@ -100,6 +101,15 @@ class CompactionScaleTest {
         .as("extra space")
         .isLessThan(headroomKibibytes << 10);
     assertThat(harness.simulator.getEventCount("storage.log_compacted")).isEqualTo(partitionCount);
+  }
+
+  /** Checkpoints of large batches grow to this size while the disk is slow. */
+  @Test
+  @ExpectedToFail(
+      value = "the copy of one segment exceeds the space that compaction leaves",
+      withExceptions = AssertionError.class)
+  void keepsReserveWhileSegmentsOfTheFullSizeAreCompacted() {
+    keepsReserveWhilePartitionsThatShareSegmentsAreCompacted(SEGMENT_BYTES >> 10, 2560, 40);
   }
 
   /** A small segment becomes obsolete, which alone is no reason for an early checkpoint. */

@@ -1,12 +1,11 @@
 package io.quorumlog.simulation.scenarios;
 
-import io.quorumlog.metadata.PartitionState;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.LeaderlessSummary;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.ClusterBuilder;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Elections after every replica of the partition on brokers 1, 2 and 3 has stopped. */
 class PartitionRecoveryTest {
