@@ -19,3 +19,7 @@ batches wait for the usual thresholds of a rewrite.
 
 **A fault of this fix:** While any removed segment awaited its checkpoint, no rewrite could enter the reserve, and a small one started no early checkpoint. So the cleaner
 stood still for `log.checkpoint.interval.ms` again and again. A blocked compaction now requests that checkpoint (`CompactionScaleTest.doesNotWaitForCheckpointIntervalWhileSpaceIsShort`).
+
+**Still open.** The rewrite of one segment must fit beside the compaction's own output. With 2.5 GB in 32 partitions and 400 MiB above the reserve, on an overloaded machine, release 0.6.0 wrote segments of at most 128 MiB and
+took 295 MiB, in one run. The first version that wrote large batches once had segments above 240 MiB, and two runs took 424 and 446 MiB and refused writes for 22 s.
+Merges also make segments of that size. `keepsReserveWhileSegmentsOfTheFullSizeAreCompacted` is expected to fail.
