@@ -13,11 +13,12 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bytes that a repair or a rebuild of many partitions has in flight. */
 class RepairMemoryTest {
   private static final int PARTITION_COUNT = 30;
-  private static final Duration NETWORK_DELAY = Duration.ofMillis(10);
 
   private final TestCluster cluster =
       new TestCluster(
@@ -33,8 +34,14 @@ class RepairMemoryTest {
   private final List<PartitionId> partitionIds =
       cluster.createTopic(Collections.nCopies(PARTITION_COUNT, new int[] {1, 2}));
 
-  @Test
-  void requestsFewRangesAtOnce() {
+  /**
+   * The round trip exceeds the monitor interval of 50 ms, so the leader reviews its ISR between the
+   * follower's position and its first acknowledgement, whatever the monitor's phase. Otherwise the
+   * follower could join first, and take over without an election.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 30, 40})
+  void requestsFewRangesAtOnce(int restartDelayMillis) {
     for (PartitionId partitionId : partitionIds) {
       var batch = TestBatches.createBatch(1, -1, -1, 1, 700_000);
       assertThat(cluster.startAppend(1, partitionId, batch).waitForResult().error())
@@ -48,7 +55,8 @@ class RepairMemoryTest {
         .forEach(path -> disk.truncateFile(path, 100));
     partitionIds.forEach(partitionId -> assertThat(cluster.readBatches(1, partitionId)).isEmpty());
 
-    Map<Long, Integer> bytesByInterval = measureLinkTraffic();
+    Map<Long, Integer> bytesByInterval = measureLinkTraffic(Duration.ofMillis(30));
+    cluster.runMillis(restartDelayMillis);
     cluster.restartBroker(2);
     cluster.runMillis(10_000);
 
@@ -84,7 +92,7 @@ class RepairMemoryTest {
     cluster.getMachine(2).getDisk().wipe();
     cluster.getMachine(2).setMemoryBudget(new MemoryBudget(32 << 20, 32 << 20));
 
-    Map<Long, Integer> bytesByInterval = measureLinkTraffic();
+    Map<Long, Integer> bytesByInterval = measureLinkTraffic(Duration.ofMillis(10));
     cluster.restartBroker(2);
     cluster.simulator.waitUntil("the rebuild starts", () -> cluster.getEventCount("log_reset") > 0);
     cluster.getMachine(2).getDisk().setStalled(true);
@@ -98,9 +106,9 @@ class RepairMemoryTest {
   }
 
   /** Returns the bytes that the link will carry in each interval of half a round trip. */
-  private Map<Long, Integer> measureLinkTraffic() {
+  private Map<Long, Integer> measureLinkTraffic(Duration networkDelay) {
     Map<Long, Integer> bytesByInterval = new HashMap<>();
-    cluster.simulator.getNetwork().setDelay(NETWORK_DELAY, NETWORK_DELAY);
+    cluster.simulator.getNetwork().setDelay(networkDelay, networkDelay);
     cluster
         .simulator
         .getNetwork()
@@ -108,7 +116,7 @@ class RepairMemoryTest {
             (service, frame) -> {
               if (service == Service.REPLICATION) {
                 bytesByInterval.merge(
-                    cluster.simulator.getNanos() / NETWORK_DELAY.toNanos(),
+                    cluster.simulator.getNanos() / networkDelay.toNanos(),
                     frame.length,
                     Integer::sum);
               }
