@@ -122,6 +122,39 @@ class CatchUpTest {
         .isLessThan(copiedBytes[2] / 2);
   }
 
+  /** The window needs 20 monitor intervals of 50 ms to grow from its minimum to its maximum. */
+  @Test
+  void restoresCopyRateAfterLiveWritesWereDelayed() {
+    TestCluster slow = createSlowCopy();
+    PartitionId live = slow.createPartition(1, 2);
+    Duration fastSync = Duration.ofNanos(300_000);
+
+    long initialBytes = measureCopiedBytes(slow, live, fastSync, 600);
+    long delayedBytes = measureCopiedBytes(slow, live, Duration.ofMillis(30), 500);
+    long restoredBytes = measureCopiedBytes(slow, live, fastSync, 1100);
+
+    assertThat(delayedBytes).isPositive().isLessThan(restoredBytes / 3);
+    assertThat(restoredBytes).isGreaterThan(initialBytes * 9 / 10);
+  }
+
+  /**
+   * Appends to {@code live} while broker 2 has {@code syncLatency}, and returns the bytes that
+   * broker 3 stores in the 500 ms after {@code settlingMillis}.
+   */
+  private static long measureCopiedBytes(
+      TestCluster slow, PartitionId live, Duration syncLatency, int settlingMillis) {
+    slow.getMachine(2).getDisk().setSyncLatency(syncLatency, syncLatency);
+    long startPosition = 0;
+    for (int elapsedMillis = 0; elapsedMillis < settlingMillis + 500; elapsedMillis += 10) {
+      if (elapsedMillis == settlingMillis) {
+        startPosition = slow.getBroker(3).store().getAppendedPosition();
+      }
+      slow.startAppend(1, live, elapsedMillis);
+      slow.runMillis(10);
+    }
+    return slow.getBroker(3).store().getAppendedPosition() - startPosition;
+  }
+
   /** Starts a copy of 3 MB to broker 3, whose window and syncs allow about 600 kB/s. */
   private static TestCluster createSlowCopy() {
     TestCluster slow =
