@@ -26,6 +26,7 @@ Each link sends one snapshot at a time, which bounds those copies.
   The offline `recover-metadata` at first missed that rule, which a model-run review found.
 - **Eviction during a transfer.** Eviction goes by offset, and all chunks lie below one offset. The old rule, no eviction while any restored entry is newer than the checkpoint, would evict nothing during a long transfer. The event loop now exempts only the producers of those chunks.
 - **Compaction overtakes a copy.** The leader does not track gaps. A follower that meets one ends its session and requests a snapshot.
+  That alone [could repeat without end](bugs/compaction-overtook-every-copy.md), so the repeated copy limits the leader's compaction.
 - **Expiry.** Chunks carry each producer's age. With the time of receipt, repeated moves would keep producers for ever.
 
 ## What could not be deleted

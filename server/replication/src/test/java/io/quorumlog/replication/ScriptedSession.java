@@ -11,6 +11,7 @@ import io.quorumlog.raft.VoterChange;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class ScriptedSession implements ControllerSession {
   private final UUID incarnationId;
   private final List<Runnable> heldProposals = new ArrayList<>();
 
+  private boolean hasControllerClock;
   private boolean quorumReachable = true;
   private boolean metadataHeld;
   private boolean proposalsHeld;
@@ -41,6 +43,16 @@ final class ScriptedSession implements ControllerSession {
     this.incarnationId = incarnationId;
     this.metadata = new MetadataLoader(loop);
     metadata.setClusterId(ScriptedController.CLUSTER_ID);
+  }
+
+  /** Confirms this broker's wall clock, without which no record expires or is compacted. */
+  void enableControllerClock() {
+    hasControllerClock = true;
+  }
+
+  @Override
+  public LongStream estimateControllerClocks() {
+    return hasControllerClock ? LongStream.of(loop.getWallClockMillis()) : LongStream.empty();
   }
 
   void setQuorumReachable(boolean reachable) {

@@ -116,6 +116,11 @@ final class FollowerProgress implements Follower, PeerReplica {
     return syncedStartOffset;
   }
 
+  /** See {@link PushSession#getCompactionLimit}. */
+  long getCompactionLimit() {
+    return session == null ? Long.MAX_VALUE : session.getCompactionLimit();
+  }
+
   void applyReplicaBit(int newReplicaBit) {
     replicaBit = newReplicaBit;
     joining = false;

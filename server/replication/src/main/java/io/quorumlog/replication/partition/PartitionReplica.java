@@ -230,6 +230,20 @@ public final class PartitionReplica implements Replica {
     return state;
   }
 
+  /**
+   * Returns the offset up to which the log may be compacted. A follower's repeated copy holds it
+   * below the high watermark, unless this broker needs the disk space.
+   */
+  public long getCompactionLimit() {
+    long limit = log.getHighWatermark();
+    if (leader != null && !environment.store().isDiskNearlyFull()) {
+      for (FollowerProgress progress : leader.getFollowers()) {
+        limit = Math.min(limit, progress.getCompactionLimit());
+      }
+    }
+    return limit;
+  }
+
   public int getKnownEpoch() {
     return knownEpoch;
   }

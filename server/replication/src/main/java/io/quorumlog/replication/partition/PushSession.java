@@ -75,6 +75,12 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
   /** Whether the leader was damaged when it chose {@link #snapshotStart}. */
   private boolean wasLeaderDamaged;
 
+  /** Whether the follower has asked for the snapshot, because an earlier copy did not finish. */
+  private boolean isRepeatedCopy;
+
+  /** The offset of a repeated copy's snapshot, from its capture until the follower is in sync. */
+  private long repeatedSnapshotOffset = Long.MAX_VALUE;
+
   private long caughtUpOffset = Long.MAX_VALUE;
   private long acceptedSequence = Long.MAX_VALUE;
   private long sentOffset;
@@ -361,6 +367,9 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
       ignoredEntryCount--;
     } else if (isStarted && sequence <= acceptedSequence && endOffset >= caughtUpOffset) {
       follower.handleSynced(startOffset, endOffset);
+      if (follower.isInMaximalIsr()) {
+        repeatedSnapshotOffset = Long.MAX_VALUE;
+      }
     }
     // An entry that is still to be written follows the start, which the catch-up must not overtake.
     if (state == State.CATCHING_UP && unackedEntryCount == 0 && !ackNeeded) {
@@ -432,6 +441,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
         || isLongCopy(start.offset())) {
       state = State.SENDING_SNAPSHOT;
       snapshotStart = start;
+      isRepeatedCopy = isSnapshotRequested;
       wasLeaderDamaged = leader.isDamaged();
       link.getSnapshotTransfers().enqueueTransfer(this);
     } else {
@@ -456,9 +466,23 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
 
   @Override
   public @Nullable StateSnapshot openSnapshot() {
-    return leader.isReplicating()
-        ? leader.getLog().openSnapshot(Objects.requireNonNull(snapshotStart).offset())
-        : null;
+    if (!leader.isReplicating()) {
+      return null;
+    }
+    StateSnapshot snapshot =
+        leader.getLog().openSnapshot(Objects.requireNonNull(snapshotStart).offset());
+    if (isRepeatedCopy) {
+      repeatedSnapshotOffset = snapshot.getOffset();
+    }
+    return snapshot;
+  }
+
+  /**
+   * Returns the batch end above which a compaction would leave gaps that end a repeated copy again,
+   * or {@link Long#MAX_VALUE}. Without it, no copy that is slower than compaction finishes.
+   */
+  long getCompactionLimit() {
+    return Math.max(repeatedSnapshotOffset, sentOffset);
   }
 
   @Override

@@ -166,7 +166,7 @@ public final class CompactionSweep {
 
   private void checkReplica(PartitionReplica replica, TopicConfig config, ClockRange now) {
     PartitionLog log = replica.getLog();
-    long maxOffset = log.getHighWatermark();
+    long maxOffset = replica.getCompactionLimit();
     long agreedOffset = findAgreedOffset(replica);
     Function<TopicConfig, CompactionPolicy> policyFactory =
         topicConfig ->
