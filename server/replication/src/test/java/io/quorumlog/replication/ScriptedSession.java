@@ -11,9 +11,9 @@ import io.quorumlog.raft.VoterChange;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -283,24 +283,26 @@ final class ColdReader {
             return scan.canMatch(extent.maxTimestampMillis());
           }
         };
-    pool.submitRead(
-        readers -> {
-          if (extentScan.runStep(readers.getSegmentReader())) {
-            return null;
-          }
-          for (TailBatch batch : batches) {
-            scan.scanBatches(batch.readBatch(readers), startOffset);
-          }
-          return scan.getResult();
-        },
-        result -> {
-          searchCopyBytes -= copyBytes;
-          onFound.accept(result);
-        },
-        error -> {
-          searchCopyBytes -= copyBytes;
-          onFailure.accept(error);
-        });
+    var _ =
+        pool.submitRead(
+            ReaderPool.Priority.SEARCH,
+            readers -> {
+              if (extentScan.runStep(readers.getSegmentReader())) {
+                return null;
+              }
+              for (TailBatch batch : batches) {
+                scan.scanBatches(batch.readBatch(readers), startOffset);
+              }
+              return scan.getResult();
+            },
+            result -> {
+              searchCopyBytes -= copyBytes;
+              onFound.accept(result);
+            },
+            error -> {
+              searchCopyBytes -= copyBytes;
+              onFailure.accept(error);
+            });
   }
 
   /**

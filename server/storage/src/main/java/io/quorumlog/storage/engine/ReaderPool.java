@@ -27,13 +27,19 @@ final class ReaderPool {
     @Nullable T runStep(FileReaders readers) throws IOException;
   }
 
-  /** The first two take turns. */
+  /** The first two share their turns, which alternate with those of the third. */
   enum Priority {
-    /** Catch-up, repair, searches and group state, which have few reads in flight. */
+    /** Catch-up, repair and group state, which have few reads in flight. */
     INTERNAL,
+    /** Timestamp searches, of which clients can start any number. */
+    SEARCH,
     CONSUMER,
     /** Runs only while no other read waits. */
-    READ_AHEAD
+    READ_AHEAD;
+
+    boolean isForConsumer() {
+      return this == CONSUMER || this == READ_AHEAD;
+    }
   }
 
   /** Work on the state of one thread. */
@@ -43,6 +49,9 @@ final class ReaderPool {
 
   /** Small reads share a turn, because each costs less than the two wake-ups of its own turn. */
   private static final int MAX_READS_PER_TURN = 64;
+
+  /** A search holds a whole batch on the heap, for which no budget has reserved memory. */
+  static final int MAX_SEARCH_TURN_COUNT = 4;
 
   private static final int DEVICE_READS_PER_TURN = 32;
   private static final int BYTES_PER_TURN = 512 << 10;
@@ -96,7 +105,9 @@ final class ReaderPool {
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
   private final ReadConcurrency concurrency;
   private int consumerTurnCount;
+  private int searchTurnCount;
   private long nextReadNumber;
+  private Priority lastInternalPriority = Priority.SEARCH;
   private Priority lastPriority = Priority.CONSUMER;
   private boolean isDispatchScheduled;
 
@@ -163,6 +174,7 @@ final class ReaderPool {
   private void dispatchReads() {
     for (Priority priority = selectPriority(); priority != null; priority = selectPriority()) {
       lastPriority = priority;
+      lastInternalPriority = priority.isForConsumer() ? lastInternalPriority : priority;
       SequencedSet<PendingRead<?>> queue = getQueue(priority);
       ReaderThread thread = idleThreads.isEmpty() ? startThread() : idleThreads.removeLast();
       int readCount = Math.min(MAX_READS_PER_TURN, Math.ceilDiv(queue.size(), maxThreadCount));
@@ -170,18 +182,20 @@ final class ReaderPool {
       while (reads.size() < readCount) {
         reads.add(queue.removeFirst());
       }
-      startTurn(thread, reads, priority != Priority.INTERNAL);
+      startTurn(thread, reads, priority);
     }
   }
 
-  private void startTurn(ReaderThread thread, List<PendingRead<?>> reads, boolean isForConsumer) {
-    consumerTurnCount += isForConsumer ? 1 : 0;
+  private void startTurn(ReaderThread thread, List<PendingRead<?>> reads, Priority priority) {
+    consumerTurnCount += priority.isForConsumer() ? 1 : 0;
+    searchTurnCount += priority == Priority.SEARCH ? 1 : 0;
     thread
         .worker()
         .computeResult(
             () -> runTurn(thread.readers(), reads),
             startedCount -> {
-              if (isForConsumer) {
+              searchTurnCount -= priority == Priority.SEARCH ? 1 : 0;
+              if (priority.isForConsumer()) {
                 consumerTurnCount--;
                 concurrency.recordRead(loop.getNanos());
               }
@@ -195,18 +209,28 @@ final class ReaderPool {
     if (busyCount == maxThreadCount) {
       return null;
     }
-    boolean hasInternalReads = !getQueue(Priority.INTERNAL).isEmpty();
+    Priority internalPriority = selectInternalPriority();
     if (consumerTurnCount >= concurrency.getLimit(loop.getNanos())) {
-      return hasInternalReads ? Priority.INTERNAL : null;
+      return internalPriority;
     }
     if (!getQueue(Priority.CONSUMER).isEmpty()
-        && (!hasInternalReads || lastPriority == Priority.INTERNAL)) {
+        && (internalPriority == null || !lastPriority.isForConsumer())) {
       return Priority.CONSUMER;
     }
-    if (hasInternalReads) {
-      return Priority.INTERNAL;
+    if (internalPriority != null) {
+      return internalPriority;
     }
     return getQueue(Priority.READ_AHEAD).isEmpty() ? null : Priority.READ_AHEAD;
+  }
+
+  private @Nullable Priority selectInternalPriority() {
+    boolean hasInternalReads = !getQueue(Priority.INTERNAL).isEmpty();
+    if (searchTurnCount < MAX_SEARCH_TURN_COUNT
+        && !getQueue(Priority.SEARCH).isEmpty()
+        && (!hasInternalReads || lastInternalPriority == Priority.INTERNAL)) {
+      return Priority.SEARCH;
+    }
+    return hasInternalReads ? Priority.INTERNAL : null;
   }
 
   private ReaderThread startThread() {

@@ -6,7 +6,9 @@ import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.storage.segment.PageCache;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ReaderPoolTest {
@@ -31,6 +33,36 @@ class ReaderPoolTest {
 
     assertThat(events)
         .containsExactly("short", "earlier", "thread", "thread", "thread", "barrier", "later");
+  }
+
+  @Test
+  void runsSearchesOnFewThreadsAndOtherReadsBesideThem() {
+    var widePool =
+        new ReaderPool(
+            runtime.createEventLoop("wide"),
+            32,
+            () -> new FileReaders(runtime.getDisk(), new PageCache(4096), 4096, 8));
+    Set<FileReaders> searchThreads = new HashSet<>();
+    for (int index = 0; index < 40; index++) {
+      int[] remainingCount = {5_000};
+      var _ =
+          widePool.<String>submitRead(
+              ReaderPool.Priority.SEARCH,
+              readers -> {
+                searchThreads.add(readers);
+                return --remainingCount[0] == 0 ? "search" : null;
+              },
+              events::add,
+              error -> events.add(error.toString()));
+    }
+    widePool.<String>submitRead(
+        _ -> "internal", events::add, error -> events.add(error.toString()));
+
+    simulator.waitUntil("all reads have ended", () -> events.size() == 41);
+
+    assertThat(events).startsWith("internal").containsOnly("internal", "search");
+    // A search may also reuse the thread of the other read.
+    assertThat(searchThreads).hasSizeBetween(2, ReaderPool.MAX_SEARCH_TURN_COUNT + 1);
   }
 
   private void submitRead(String name, int stepCount) {
