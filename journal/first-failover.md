@@ -36,7 +36,7 @@ A Java producer learns the new leader while a batch is still with the old one, a
 | Reserve it with `SkipEpochs` | That counter must stay behind the clock, which allows one step in 2 s after a controller's takeover |
 | Every election at level 6 skips one epoch | Taken |
 
-Producers with over 1,000 partitions get no hints, and librdkafka backs off in any case.
+Producers with over 1,000 partitions got this hint only [later](client-backoffs.md), and librdkafka backs off in any case.
 
 ## Each change left out
 
@@ -68,4 +68,4 @@ and iteration. The first error also [deoptimizes that scan](broker-failover.md#t
 |---|---|
 | Send unchanged partitions with an older epoch and no replica lists, so that the client keeps its own | It saves three iterations, and gives a wrong answer to a client that lacks the partition |
 | Refuse one early batch of every producer, so that its compiler has seen a retry | Errors for healthy clients, to steer their JIT |
-| Rehearse failovers in a scratch cluster inside each node | Not done. A prototype had cut the time from the closed sockets until writable from 372 to 201 on starved cores, and ran for 15 s. It would share the node's heap, and saturate a machine that starts many nodes. A first failover therefore still runs cold code |
+| Rehearse failovers in a scratch cluster inside each node | [Built later](jit-warmup.md). A prototype had cut the time from the closed sockets until writable from 372 to 201 on starved cores, and ran for 15 s. It would share the node's heap, and saturate a machine that starts many nodes |

@@ -18,6 +18,21 @@ The scratch nodes have their own secret, loopback address, memory budget and dir
 
 The warm-up waits until the machine has idle cores, and a file lock admits one per four cores. A machine that is always busy therefore never warms up.
 
+## Each change left out
+
+Four brokers on 3 cores, three controllers on 2 and the clients on 3, with 2,000 partitions and 20,000 records/s, 85% of them lean. Four variants ran at once on a 32-core machine, and rotated over its cores. Each run has one first kill, after 23 s of load.
+
+| Variant | Leaders reconciled | Writable | Producers' stall | Brokers' C1 cores in the first 200 |
+|---|---|---|---|---|
+| Neither | 109, 141, 142, 170, 150 | 135, 186, 210, 173, 207 | 142, 227, 144, 228, 272 | 0.6 to 0.8 |
+| No uncommon traps | 236, 112, 210 | 290, 151, 218 | 349, 169, 358 | 0.7 to 0.8 |
+| Warm-up | 90, 279, 96, 137, 127 | 136, 1,019, 98, 167, 139 | 124, 275, 186, 165, 204 | 0.3 to 0.5 |
+| Both (taken) | 108, 99, 75, 103, 100 | 141, 121, 132, 124, 118 | 112, 202, 85, 126, 172 | 0.3 to 0.4 |
+
+**Wrong guess: that the warm-up would end deoptimizations.** After it, a kill still hit 57 sites in the seven nodes: other buffer types, producers without idempotence, batches that wait for metadata. No scenario covers every client, so
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` compiles the branches that were never taken too. Alone that gained nothing, and may cost time. Its cost in steady state is below the noise: with it and the warm-up, the brokers of `standard` used 4.3 and 4.2 cores, against 4.5 twice.
+Large batches were not measured with it.
+
 ## Cost
 
 With the AOT cache, on a busy machine: 14.5 CPU-seconds and 7.2 s for a broker, 8.6 and 4.4 for a controller, and 89 and 50 MB of resident memory. The scratch files took at most 8 MB.

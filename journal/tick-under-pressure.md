@@ -57,3 +57,15 @@ From level 7 each replication frame carries the interval that its sender's own s
 A half-busy machine doubles the interval once per sample instead of taking the limit, because a dedicated machine is near that threshold without a tick and far below it with a short one.
 
 CPU steal of up to 60% hid the gain on those machines. In one run each, a quiet second's longest latency was 17 to 30 ms with this change and ZGC, and 25 to 45 before.
+
+## With the fourth signal
+
+79969eae alternated with fe1d4cc6 on `standard`, with a warm-up of 25 s and one first kill per run.
+
+| Build | Producers' stall | Writable | Producers rerouted | Brokers' cores | Stall at the return |
+|---|---|---|---|---|---|
+| fe1d4cc6 | 1,135, 725, 765 | 138, 220, 116 | 528 to 771 | 3.5 to 4.0 | 210 to 647 |
+| 79969eae | 1,212, 847, 998 | 200, 124, 105 | 685 to 997 | 3.9 to 4.6 | 275 to 306, and once 1,780 |
+
+That looked like a regression. Four later runs of the same code, on two other machines of that type, stalled for 827, 616, 900 and 649, so the difference is within the spread between runs.
+The stall is [in the producers' JVM](client-backoffs.md#where-the-stall-of-standard-goes), and the tick accounts for at most two of its round trips.
