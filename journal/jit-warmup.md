@@ -30,8 +30,25 @@ Four brokers on 3 cores, three controllers on 2 and the clients on 3, with 2,000
 | Both (taken) | 108, 99, 75, 103, 100 | 141, 121, 132, 124, 118 | 112, 202, 85, 126, 172 | 0.3 to 0.4 |
 
 **Wrong guess: that the warm-up would end deoptimizations.** After it, a kill still hit 57 sites in the seven nodes: other buffer types, producers without idempotence, batches that wait for metadata. No scenario covers every client, so
-`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` compiles the branches that were never taken too. Alone that gained nothing, and may cost time. Its cost in steady state is below the noise: with it and the warm-up, the brokers of `standard` used 4.3 and 4.2 cores, against 4.5 twice.
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` compiles the branches that were never taken too. Alone that gained nothing, and may cost time. Its cost in steady state is below the noise: with it and the warm-up, the nodes of `standard` used 4.3 and 4.2 cores, against 4.5 twice.
 Large batches were not measured with it.
+
+## Against 0.6.0
+
+Both changes and those of [client-backoffs.md](client-backoffs.md), alternating on 32 quiet cores: `bench -w standard --warmup 25 --duration 3 --faults kill-broker --repeat 1`.
+
+| Build | Producers' stall | Rerouted | Writable | Stall at the return | Nodes' cores |
+|---|---|---|---|---|---|
+| 0.6.0 | 963, 712, 713 | 806, 546, 628 | 90, 114, 102 | 283, 144, 171 | 4.3, 4.3, 4.9 |
+| Now, with other changes of the same day | 431, 577, 541 | 261, 443, 345 | 82, 187, 87 | 244, 134, 1,953 | 4.1, 3.8, 3.6 |
+
+With three controllers on 2 cores, the next metadata change after the active one's crash took 149, 79 and 133 without both changes, and 76, 95 and 100 with them. With TLS on all connections, one first kill on three brokers stalled producers for 262.
+The one run of `bench-noisy` printed no result within its 215 s, so these changes are not checked under noise.
+
+## After an hour
+
+Four brokers and three controllers warmed up, and then carried 1,500 records/s for an hour. `Compiler.codelist` showed 2,062 to 2,678 compiled Quorumlog methods per node at the start, and none of them was missing at the end.
+In the 400 after the first kill, the nodes then compiled 258 methods and deoptimized at 10 sites. A young cluster with the warm-up alone, at a higher rate, compiled 551 and deoptimized at 57. The stall was 179, on a busy machine.
 
 ## Cost
 
