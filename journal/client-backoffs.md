@@ -55,3 +55,11 @@ Simulated: five voters whose threads each wait up to 60 for a core, 40 seeds. Th
 No epoch is wasted. Counting up to six late ticks instead of two toward the election timeout gave 1,001 (1,128), and would lower the tolerance of pauses, so it was not taken.
 
 A broker's first pause of a second cannot be tolerated either while `FencingTimeCheck` requires that the same pause is fenced within 650.
+
+## librdkafka forgets its new leaders
+
+With librdkafka 2.14.1, a crash stalls about half of the producers for one second. Its debug log shows a correct Metadata response, which names the new leaders and omits the fenced broker. The client then
+ends that broker's thread, which resets the leader of each partition that has not left it yet. Nothing asks again until the next scan of the topics.
+
+Commit 6ffe2a70 keeps the fenced broker in that client's broker list for 250. With eight producers and three alternating kills on a busy machine, the worst stall fell from 1,011, 1,006 and 1,108 to 285, 331 and 277.
+It is not in the product: it adds a timer for a defect of one client, and delays the omission that frees the clients of a silent broker unless a second mechanism cancels it. Kafka omits a fenced broker too, but that was not run.

@@ -36,3 +36,36 @@ Long stretches came from the tick, and single ones from garbage collections.
 | 0.6.0, four first kills | Stalls of 993 at the median and 6,006 at worst, and one live broker fenced. One machine had 51 to 65% steal for 40 s, its brokers were late by 832, and two of the victims ran on it |
 | The schedule for the full size, once each, at f2cdbe4d | Kill 303, graceful restart 413, frozen broker 998. A rack 777, its return 1,921, and full ISRs after 30 s. A machine's power loss stalled one Java producer for its 30 s |
 | 0.6.0 to f2cdbe4d, the controllers and one rack, one broker per machine at a time | 18 brokers in 123 s, no failed send, and a longest latency of 537. The warm-up without a fault reached 455 |
+
+## Full
+
+400 brokers on 64 machines in three racks, 5 controllers and 32 generators, all with 4 cores. Default client timeouts. Both runs used the same machines, one after the other.
+In the second, the median broker machine lost 10% of its time to the hypervisor, 14 lost over 20%, and 7 lost 30 to 56%, as means over five minutes. The brokers and the tunnel need about 65%.
+
+### The upgrade from 0.6.0 to 2bbb7dc1
+
+No machine may run a command on another here, so each ran `upgrade --parallelism 1` for its own nodes, rack by rack. The controllers took 55 s. The first rack's 134 brokers took 307 s, and its fastest machine 123.
+The other racks were held back so that they would not overlap with it, and the script then failed to release the second. **So only a third of the brokers was upgraded,** and 16 minutes for all is an extrapolation.
+
+All 1.4 billion records were acknowledged and correct. Over the ten minutes, stock produce p50 was 86, p99 725, and the longest latency 9,896. The cold first minute of 0.6.0 alone reached 8,480. 34 live brokers were fenced, about half of them for a stalled loop or disk, in groups of one machine.
+
+| What broke | Outcome |
+|---|---|
+| After its first broker, `upgrade` waited 45 s for the leaderships of slow brokers that it had not restarted | It awaits only the selected ones, and at most `--node-timeout` |
+| A follower logged "stops following" | [Fixed](bugs/catch-up-overtook-its-start.md). The second run, which preceded the fix, had 175 more, on one broker that had just left those ISRs |
+
+### The faults, at 02fa0285
+
+**The run failed.** No acknowledged record was lost, duplicated or reordered among 1.5 billion, and no group rebalanced. But the lean driver shed 48,489 records before the first fault, 32 live brokers were fenced, and all three
+controller crashes coincided with changes that the slow-broker rule made, which the check does not tell apart. [docs/performance.md](../docs/performance.md#full-size) has the table.
+
+| Observation | Reading |
+|---|---|
+| Without a fault, the generators' p99 ranged from 105 to 1,393 | A generator's cell is as slow as its most starved machine. The stalls of single brokers' faults, taken over all generators, are mostly this noise: a crash was writable in 350 |
+| 182 brokers were found slow, 383 times in all. The first three minutes had 104,000 ISR shrinks and 32,000 leader changes | The rule is meant for one bad machine. Here it kept moving work between machines that all lack CPU time. Whether that helped or hurt was not tested; the next run should alternate with `broker.slow.latency.ms=0` |
+| When the rack failed, 15,182 partitions lacked a replica, and were writable only after 12,776 | Their slow replicas had to catch up and rejoin first. So the rule costs availability in a rack's loss. On 48 brokers with full ISRs, the stall was 777 |
+| The rack's return after 150 s stalled for 9,392, and its ISRs were not all full after 80 s | Slow brokers stay outside ISRs, so the column cannot end. The stall is not diagnosed |
+| A power loss stalled Java producers for 30 s | Their request timeout, as before |
+| Brokers used 102 cores, a fifth of them for checkpoints, against 86 in [the third keyed run](full-size.md#the-third-keyed-run) | Other machines, the catch-up of those ISR changes, and code without uncommon traps all contribute. They were not separated |
+
+So the question is answered only for correctness. The latency and failover rows do not hold on machines of which a fifth are starved, and the run on 1,000 brokers has to wait for one that passes.
