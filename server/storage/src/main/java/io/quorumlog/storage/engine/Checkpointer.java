@@ -57,7 +57,7 @@ final class Checkpointer {
     @Nullable LogState findState(PartitionId partitionId);
 
     /** Returns whether obsolete segments may wait to be overwritten, instead of being deleted. */
-    boolean mayReuseSegments();
+    boolean mayReuseSegments(long minHeadroomBytes);
 
     /** Stops referring to the files that {@code result} makes obsolete. */
     void applyCheckpoint(CheckpointWriter.Result result, Runnable onComplete);
@@ -94,6 +94,9 @@ final class Checkpointer {
 
   /** Retention frees segments in bursts, by default at this interval. */
   private static final long SPARE_SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** With less free space than this many checkpoints, the cleaner needs all that it frees. */
+  private static final int SPARE_HEADROOM_FACTOR = 64;
 
   private static final int URGENT_SIZE_FACTOR = 4;
   private static final int LAGGING_SIZE_FACTOR = 10;
@@ -675,7 +678,10 @@ final class Checkpointer {
     List<String> names =
         obsoleteNames.stream()
             .filter(name -> FileNames.isOpenSegmentName(name) && !badSectorFileNames.contains(name))
-            .limit(listener.mayReuseSegments() ? segmentCloseNanos.size() : 0)
+            .limit(
+                listener.mayReuseSegments(SPARE_HEADROOM_FACTOR * checkpointBytes)
+                    ? segmentCloseNanos.size()
+                    : 0)
             .toList();
     if (!names.isEmpty()) {
       names.forEach(_ -> segmentCloseNanos.remove());

@@ -538,9 +538,11 @@ public final class WalLogStore implements LogStore {
     }
 
     @Override
-    public boolean mayReuseSegments() {
+    public boolean mayReuseSegments(long minHeadroomBytes) {
       // A segment that becomes obsolete after a repair may have bad sectors.
-      return !hasLostSyncedData && !hasReportedDamage && !diskSpace.isNearlyFull();
+      return !hasLostSyncedData
+          && !hasReportedDamage
+          && diskSpace.getHeadroomBytes() >= minHeadroomBytes;
     }
 
     @Override

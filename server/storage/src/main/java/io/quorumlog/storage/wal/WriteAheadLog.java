@@ -44,9 +44,6 @@ public final class WriteAheadLog {
   /** Replay needs the whole batch of a transaction marker. */
   private static final int MIN_BYPASS_BATCH_BYTES = MarkerBatch.SIZE_BYTES + 1;
 
-  /** Batches in open segments count less toward a checkpoint, which does not copy them. */
-  private static final int REFERENCED_BYTES_DIVISOR = 2;
-
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Worker syncWorker;
@@ -384,10 +381,10 @@ public final class WriteAheadLog {
     }
   }
 
+  /** Referenced batches count in full, because checkpoints also bound the size of a segment. */
   private void countFrame(WalFrame frame) {
     diskBytesSinceCheckpoint +=
-        frame.getDiskBytes()
-            + (frame.isReference() ? frame.sizeBytes() / REFERENCED_BYTES_DIVISOR : 0);
+        frame.getDiskBytes() + (frame.isReference() ? frame.sizeBytes() : 0);
   }
 
   private void submitFrame(Worker.Task<SyncedFrame> write) {

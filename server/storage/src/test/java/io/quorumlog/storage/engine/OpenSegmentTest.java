@@ -173,6 +173,29 @@ class OpenSegmentTest {
     assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).isEmpty();
   }
 
+  @Test
+  void limitsOpenSegmentsLikeCopiedOnes() {
+    for (int index = 0; index < 100; index++) {
+      harness.appendSynced(0, 1, LARGE_BYTES);
+      harness.openLog(0).advanceHighWatermark(Long.MAX_VALUE);
+      harness.simulator.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX))
+        .allMatch(path -> harness.disk.getSizeBytes(path) < 5 << 20, "4 checkpoints and a batch");
+  }
+
+  @Test
+  void keepsNoObsoleteSegmentOnATightDisk() {
+    harness.disk.setCapacityBytes(
+        harness.settings.get(StorageSettings.MIN_FREE_BYTES) + (20 << 20));
+    harness.appendCheckpointed(0, 6, LARGE_BYTES);
+    harness.store.deleteLog(StoreHarness.getPartitionId(0));
+    harness.waitForCheckpoint();
+
+    assertThat(harness.listPaths(FileNames.SEGMENT_PREFIX)).isEmpty();
+  }
+
   private String getOpenPath() {
     List<String> paths = harness.listPaths(FileNames.SEGMENT_PREFIX);
     assertThat(paths).singleElement().matches(OpenSegmentTest::isOpen);
