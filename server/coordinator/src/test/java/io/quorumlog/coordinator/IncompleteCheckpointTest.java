@@ -33,7 +33,8 @@ class IncompleteCheckpointTest {
         record -> record instanceof CheckpointChunk && random.nextBoolean();
     long verifiedStartOffset = 0;
     int trimCount = 0;
-    // 1,500 commits last only as long as the backoffs of ten refusals.
+    // One trim per 1,500 commits is required on average: those last only as long as the backoffs of
+    // ten refusals.
     for (int offset = 0; offset < 15_000; offset++) {
       assertThat(new GroupClient(fixture, "group-" + offset % 4).commitOffset(0, offset))
           .isEqualTo(Errors.NONE);
@@ -47,7 +48,7 @@ class IncompleteCheckpointTest {
         }
       }
     }
-    assertThat(trimCount).isGreaterThanOrEqualTo(3);
+    assertThat(trimCount).isGreaterThanOrEqualTo(10);
   }
 
   @Test

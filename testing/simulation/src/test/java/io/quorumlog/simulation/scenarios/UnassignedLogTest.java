@@ -26,7 +26,7 @@ class UnassignedLogTest {
   private Scenario scenario = new Scenario(createBuilder());
 
   @ParameterizedTest
-  @CsvSource({"6,false", "6,true", "7,true"})
+  @CsvSource({"6,false", "6,true", "7,false", "7,true"})
   void savesLogOfForgottenTopicAcrossRestart(int level, boolean hasEarlierMetadata)
       throws IOException {
     scenario = new Scenario(createBuilder().setting("simulated.feature.level.max", level));
@@ -71,7 +71,12 @@ class UnassignedLogTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"7,0", "6,0", "6," + TopicDeletions.MAX_DELETION_COUNT})
+  @CsvSource({
+    "6,0",
+    "6," + TopicDeletions.MAX_DELETION_COUNT,
+    "7,0",
+    "7," + TopicDeletions.MAX_DELETION_COUNT
+  })
   void deletesLogOfTopicThatWasDeletedWhileBrokerWasDown(int level, int laterDeletionCount) {
     scenario = new Scenario(createBuilder().setting("simulated.feature.level.max", level));
     PartitionId partitionId = createTopicWithRecord();

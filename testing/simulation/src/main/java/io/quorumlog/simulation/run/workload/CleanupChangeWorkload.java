@@ -18,14 +18,19 @@ import org.apache.kafka.common.protocol.Errors;
 final class CleanupChangeWorkload extends Workload {
   private final SimulatedCluster cluster;
   private final ConfigResource topic;
+  private final boolean isTiered;
   private final Queue<Map.Entry<String, String>> changes;
 
   /** {@code changes} are keys and values, which it applies in order. */
   CleanupChangeWorkload(
-      SimulatedCluster cluster, String topicName, List<Map.Entry<String, String>> changes) {
+      SimulatedCluster cluster,
+      String topicName,
+      boolean isTiered,
+      List<Map.Entry<String, String>> changes) {
     super("cleanup-changer", cluster);
     this.cluster = cluster;
     this.topic = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
+    this.isTiered = isTiered;
     this.changes = new ArrayDeque<>(changes);
   }
 
@@ -37,14 +42,16 @@ final class CleanupChangeWorkload extends Workload {
       finishOperation(new Outcome<>(Errors.NONE, target));
       return;
     }
+    // A tiered topic refuses compaction.
+    boolean expectsRefusal = isTiered && changes.element().getValue().contains("compact");
     new AdminRequests(client, drawBrokerId())
         .changeConfig(
             topic,
             changes.element().getKey(),
             changes.element().getValue(),
             outcome -> {
-              // A tiered topic refuses compaction.
-              if (outcome.isSuccess() || outcome.error() == Errors.INVALID_CONFIG) {
+              if (outcome.isSuccess()
+                  || (expectsRefusal && outcome.error() == Errors.INVALID_CONFIG)) {
                 changes.remove();
               }
               finishOperation(outcome);

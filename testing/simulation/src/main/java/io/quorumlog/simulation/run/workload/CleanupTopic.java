@@ -42,6 +42,7 @@ public final class CleanupTopic {
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final List<TopicPartition> partitions;
+  private final boolean isTiered;
   private final boolean deletes;
   private final boolean removesTombstonesSoon;
   private final @Nullable RecreatedTopicWorkload recreator;
@@ -50,6 +51,7 @@ public final class CleanupTopic {
   public CleanupTopic(SimulatedCluster cluster, RunPlan plan, boolean isTiered) {
     this.cluster = cluster;
     this.random = cluster.getSimulator().createRandom();
+    this.isTiered = isTiered;
     boolean isCompacted = random.nextInt(3) != 0 && !isTiered;
     this.deletes = !isCompacted || random.nextInt(3) == 0;
     long retentionMillis = drawValue(-1, 300, 4000);
@@ -110,7 +112,7 @@ public final class CleanupTopic {
       }
     }
     if (random.nextBoolean()) {
-      workloads.add(new CleanupChangeWorkload(cluster, NAME, drawChanges()));
+      workloads.add(new CleanupChangeWorkload(cluster, NAME, isTiered, drawChanges()));
     }
     if (recreator != null) {
       workloads.add(recreator);
