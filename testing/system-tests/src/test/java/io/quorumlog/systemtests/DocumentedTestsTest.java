@@ -23,7 +23,12 @@ class DocumentedTestsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"docs/guarantees.md", "docs/compatibility.md", "journal/known-failures.md"})
+      strings = {
+        "docs/development/testing.md",
+        "docs/compatibility.md",
+        "docs/known-issues.md",
+        "journal/known-failures.md"
+      })
   void namesOnlyExistingTests(String page) throws IOException {
     Set<String> testNames = listTestNames();
 
