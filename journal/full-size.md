@@ -115,3 +115,9 @@ These are extrapolations from the keyed runs.
 3. **The return of a rack.** 50 brokers need up to a minute to fill their ISRs, and every broker applies each of those commits.
 4. **A controller's restart.** Its replay grows with the number of partitions, and would take over 10 s.
 5. **Metadata responses.** Every client that loses a connection asks at the same moment.
+
+## The basis of the sizing rules
+
+With keyed clients, 0.64 cores per broker carried 5,000 records/s, but the slowest machines were 84% busy and missed the targets for p99 and failover. The manual therefore asks for one core.
+With producers that write to most brokers, one core carried that rate with a p99 of seconds. A fiftieth of the rate still cost over half of the CPU time.
+One slow machine in 64 delays 5% of the partitions. A limit of 20,000 open files was enough.
