@@ -1,6 +1,6 @@
 # Why each limit of the guarantees remains
 
-[guarantees.md](../docs/guarantees.md) should list only limits that no implementation can remove. This entry gives the argument for each. Most have one form: two
+[guarantees.md](../docs/guarantees.md) and [its edge cases](../docs/development/protocol-rules.md) should list only limits that no implementation can remove. This entry gives the argument for each. Most have one form: two
 histories that some nodes cannot tell apart, and that require opposite actions. The arguments are model-written and are not machine-checked, unless they name a model.
 The last section lists the limits for which no such argument exists.
 
@@ -91,4 +91,3 @@ These could be narrowed or removed. They are costs that were not paid.
 | A broker that starts on a full disk, and crashes while it is still full, counts as having lost power | Space that is reserved for `incarnations`. |
 | If only one of 400 active brokers reaches a fenced ISR, and is not its peer, its notice takes up to 140 s (computed) | More connection attempts to each fenced broker. |
 | Fetch returns a stored batch with thousands of empty streams unchanged, and the Java consumer can fail at it | Rewriting stored batches. |
-| There are no transactions | The feature. |

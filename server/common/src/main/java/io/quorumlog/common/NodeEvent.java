@@ -6,7 +6,8 @@ import org.slf4j.MarkerFactory;
 
 /**
  * The stages of a failover and of a node's return. The log line of each ends with {@code
- * event=NAME}, which tools may rely on, unlike its wording. docs/monitoring.md lists them.
+ * event=NAME}, which tools may rely on, unlike its wording. docs/development/failover-events.md
+ * lists them.
  */
 public enum NodeEvent {
   LINK_LOST,
