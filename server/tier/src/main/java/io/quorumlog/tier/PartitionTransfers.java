@@ -18,6 +18,9 @@ final class PartitionTransfers {
 
   private static final int MAX_DELETION_COUNT = 8;
 
+  /** A store may report a damaged object with the same errors as an outage. */
+  private static final int MAX_VERIFICATION_FAILURE_COUNT = 4;
+
   /** In the order of their priority. */
   private enum Task {
     LIST,
@@ -39,6 +42,9 @@ final class PartitionTransfers {
 
   /** The objects that have been read back since their local batches became evictable. */
   private final Set<RemoteObject> verifiedObjects = new HashSet<>();
+
+  /** The verifications in a row that have failed, at most one in each sweep. */
+  private int verificationFailureCount;
 
   /** When a sweep first found records that no object has, or 0. */
   private long pendingSinceNanos;
@@ -147,14 +153,26 @@ final class PartitionTransfers {
         object.getSizeBytes(),
         bytes -> ObjectIndex.verifyObject(object, bytes),
         _ -> {
+          verificationFailureCount = 0;
           verifiedObjects.add(object);
           callback.accept(true);
         },
         failure -> {
           partition.handleReadFailure(object, failure);
+          recordVerificationFailure(object);
           callback.accept(false);
         });
     return true;
+  }
+
+  /** Has an object uploaded again that stays unreadable. After an outage, that is one upload. */
+  private void recordVerificationFailure(RemoteObject object) {
+    if (++verificationFailureCount >= MAX_VERIFICATION_FAILURE_COUNT
+        && partition.isLeading()
+        && object.startOffset() >= log.getStartOffset()) {
+      verificationFailureCount = 0;
+      catalog.recordDamage(object);
+    }
   }
 
   private boolean startDeletion(Consumer<Boolean> callback) {

@@ -16,6 +16,7 @@ import io.quorumlog.simulation.replica.RemoteLog.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -148,6 +149,29 @@ class TierFaultTest {
     store.releaseRequests();
     tier.waitUntilEvicted();
     assertThat(tier.readValues()).isEqualTo(values.subList(2, 20));
+  }
+
+  @Test
+  void uploadsRecordsAgainWhoseObjectFailsEveryRead() {
+    tier.recovery.configureTopic("local.retention.ms", "3600000");
+    List<String> values = Scenario.createValues("value", 10);
+    scenario.produceValues(values);
+    scenario.runForMillis(2000);
+    Set<String> unreadableKeys = new HashSet<>(Set.of(tier.remote.listObjects().get(1).key()));
+    store.holdRequests(
+        (operation, key) -> {
+          if (operation == SimulatedObjectStore.Operation.PUT) {
+            unreadableKeys.remove(key);
+          }
+          return operation == SimulatedObjectStore.Operation.GET && unreadableKeys.contains(key);
+        });
+
+    tier.recovery.configureTopic("local.retention.ms", "0");
+    tier.waitUntilEvicted();
+
+    assertThat(store.getHeldRequestCount()).isPositive();
+    assertThat(tier.readValues()).isEqualTo(values);
+    assertThat(tier.getStatistics(1).partitions().missingOffsetCount()).isZero();
   }
 
   @ParameterizedTest
