@@ -42,7 +42,8 @@ final class DirectorySupervisor {
   private final Map<String, String> overrides;
   private final int nodeId;
   private final SortedMap<Integer, DirectoryProcess> processesByIndex = new TreeMap<>();
-  private SortedMap<Integer, String> pathsByIndex;
+  private Map<Integer, String> pathsByIndex;
+  private @Nullable Map<Integer, String> refusedPathsByIndex;
   private boolean isStopping;
 
   DirectorySupervisor(Settings settings, @Nullable Path configFile, Map<String, String> overrides) {
@@ -125,13 +126,33 @@ final class DirectorySupervisor {
                   NodeRole.BROKER, NodeConfigFiles.mergeValues(configFile, overrides))
               .getSettings();
       if (settings.get(NodeSettings.NODE_ID) == nodeId) {
-        pathsByIndex = NodeSettings.getDataDirectories(settings);
+        applyDirectories(NodeSettings.getDataDirectories(settings));
       }
     } catch (StartupException e) {
       LOG.debug(
           "Keeping the directories {}; each broker reports the mistake: {}",
           pathsByIndex,
           e.getMessage());
+    }
+  }
+
+  /** An index determines the broker id, so no broker could start on a directory that has moved. */
+  private void applyDirectories(Map<Integer, String> newPathsByIndex) {
+    List<String> movedPaths =
+        newPathsByIndex.entrySet().stream()
+            .filter(entry -> !entry.getValue().equals(pathsByIndex.get(entry.getKey())))
+            .map(Map.Entry::getValue)
+            .filter(pathsByIndex::containsValue)
+            .toList();
+    if (movedPaths.isEmpty()) {
+      pathsByIndex = newPathsByIndex;
+      refusedPathsByIndex = null;
+    } else if (!newPathsByIndex.equals(refusedPathsByIndex)) {
+      refusedPathsByIndex = newPathsByIndex;
+      LOG.error(
+          "Ignoring the new log.dirs, which moves {} to another index, and keeping {}. Correct it before the next start: append a new directory, and leave the entry of a removed one empty",
+          movedPaths,
+          pathsByIndex);
     }
   }
 

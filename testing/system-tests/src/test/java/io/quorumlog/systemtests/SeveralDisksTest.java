@@ -57,6 +57,8 @@ class SeveralDisksTest {
       assertThat(survivor.isAlive()).isTrue();
       assertThat(Clients.fetchLeaderId(admin, "first")).isEqualTo(1);
 
+      replaceDirectories(cluster, 1, "log.dirs=new,data,disk");
+      waitForLogLine(cluster, "Ignoring the new log.dirs, which moves [data, disk]");
       replaceDirectories(cluster, 1, "log.dirs=data,");
       waitForBrokerCount(admin, 5);
       replaceDirectories(cluster, 1, "log.dirs=data,disk");

@@ -16,7 +16,6 @@ import io.quorumlog.simulation.replica.RemoteLog.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
