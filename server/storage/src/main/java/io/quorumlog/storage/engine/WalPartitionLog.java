@@ -617,6 +617,7 @@ final class WalPartitionLog implements PartitionLog {
     // The files may go away, so a reader that still holds this log finds it empty.
     state.extents = List.of();
     state.tail = new TailIndex(state.startOffset);
+    state.blockEndOffset = 0;
     state.spill = SpillState.NONE;
     state.producers.clear();
     state.transactions = null;

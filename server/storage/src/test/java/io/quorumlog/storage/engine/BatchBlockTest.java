@@ -80,6 +80,17 @@ class BatchBlockTest {
   }
 
   @Test
+  void findsNoBatchesInDeletedLog() {
+    copyLog(FeatureLevels.LATEST, BATCH_COUNT);
+    PartitionLog copy = harness.openLog(1);
+
+    harness.store.deleteLog(StoreHarness.getPartitionId(1));
+
+    var slice = Objects.requireNonNull(harness.readSlice(copy, 10, BATCH_COUNT, 5000));
+    assertThat(slice.getSizeBytes()).isZero();
+  }
+
+  @Test
   void writesNoBlockBelowItsFeatureLevel() {
     copyLog(FeatureLevels.BLOCK_ENTRIES - 1, BATCH_COUNT);
 
