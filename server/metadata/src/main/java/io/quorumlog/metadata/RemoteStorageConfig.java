@@ -3,6 +3,9 @@ package io.quorumlog.metadata;
 /**
  * The part of a {@link TopicConfig} that concerns the object store.
  *
+ * @param isDeletionOrdered whether the tier was enabled, and has been disabled with {@code
+ *     deletesOnDisable}. {@code !isEnabled} does not suffice, because restored metadata may precede
+ *     the enabling.
  * @param localRetentionMillis negative if only retention removes local records by age
  * @param localRetentionBytes negative if only retention removes local records by size
  */
@@ -10,9 +13,16 @@ public record RemoteStorageConfig(
     boolean isEnabled,
     boolean isCopyDisabled,
     boolean deletesOnDisable,
+    boolean isDeletionOrdered,
     long localRetentionMillis,
     long localRetentionBytes) {
-  static final RemoteStorageConfig DEFAULT = new RemoteStorageConfig(false, false, false, -2, -2);
+  /**
+   * The override that stores {@code isDeletionOrdered}. It is not in {@link TopicConfigCatalog}, so
+   * clients can neither read nor set it.
+   */
+  public static final String DELETION_ORDERED_KEY = "internal.remote.deletion.ordered";
+
+  static final RemoteStorageConfig DEFAULT = new RemoteStorageConfig(false, false, false, false, -2, -2);
 
   /** Returns whether leaders upload records, and drop their local copies. */
   public boolean isOffloading() {

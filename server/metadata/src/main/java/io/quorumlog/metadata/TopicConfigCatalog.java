@@ -317,6 +317,7 @@ public final class TopicConfigCatalog {
             REMOTE_STORAGE_ENABLED.parseValue(values),
             REMOTE_COPY_DISABLED.parseValue(values),
             REMOTE_DELETE_ON_DISABLE.parseValue(values),
+            values.containsKey(RemoteStorageConfig.DELETION_ORDERED_KEY),
             LOCAL_RETENTION_MILLIS.parseValue(values),
             LOCAL_RETENTION_BYTES.parseValue(values));
     return remote.equals(RemoteStorageConfig.DEFAULT) ? RemoteStorageConfig.DEFAULT : remote;

@@ -28,7 +28,7 @@ final class RetentionRules {
 
   /** Returns the offset below which records may be deleted from both tiers. */
   long findEarliestOffset() {
-    if (!config.remote().isEnabled() && config.remote().deletesOnDisable()) {
+    if (config.remote().isDeletionOrdered()) {
       return log.getStartOffset();
     }
     long offset = Math.max(log.getEarliestOffset(), catalog.findDeletedOffset());

@@ -99,7 +99,7 @@ final class TierSweep {
 
   private static boolean mayHaveObjects(TopicConfig config, ReadableLog log) {
     return config.remote().isEnabled()
-        || config.remote().deletesOnDisable()
+        || config.remote().isDeletionOrdered()
         || log.getRemoteOffsetCount() > 0;
   }
 

@@ -47,6 +47,18 @@ final class RemoteStorageRules {
     checkLocalRetention("retention.bytes", remote.localRetentionBytes(), config.retentionBytes());
   }
 
+  /**
+   * Records in {@code overrides} that the tier has been disabled, until it is enabled again. The
+   * controller does not learn when the leaders have deleted the last object.
+   */
+  static void updateDeletionOrder(RemoteStorageConfig previous, Map<String, String> overrides) {
+    if (TopicConfigCatalog.REMOTE_STORAGE_ENABLED.parseValue(overrides)) {
+      overrides.remove(RemoteStorageConfig.DELETION_ORDERED_KEY);
+    } else if (previous.isEnabled() || previous.isDeletionOrdered()) {
+      overrides.put(RemoteStorageConfig.DELETION_ORDERED_KEY, "true");
+    }
+  }
+
   private static void checkLocalRetention(String key, long localLimit, long totalLimit) {
     if (totalLimit >= 0
         && localLimit != SAME_AS_RETENTION

@@ -33,6 +33,7 @@ final class TopicConfigChanges {
             defaults.selectForTopic(topic.getName()),
             request.replacesAll() ? Map.of() : previous,
             request.changes());
+    RemoteStorageRules.updateDeletionOrder(topic.getConfig().remote(), next);
     if (next.equals(previous)) {
       return List.of();
     }

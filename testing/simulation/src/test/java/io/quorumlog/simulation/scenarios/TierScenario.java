@@ -17,6 +17,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Scenario} whose brokers have an object store. An object has about four records. */
 final class TierScenario {
@@ -80,7 +81,7 @@ final class TierScenario {
         callback -> scenario.client.listOffset(leaderId, scenario.partition, timestamp, callback));
   }
 
-  Errors changeTopic(String key, String value) {
+  Errors changeTopic(String key, @Nullable String value) {
     var topic = new ConfigResource(ConfigResource.Type.TOPIC, scenario.partition.topic());
     return scenario
         .<IncrementalAlterConfigsResponseData>callClient(

@@ -120,4 +120,59 @@ class TierSettingsTest {
         "the objects are gone", () -> tier.remote.listObjects().isEmpty());
     assertThat(tier.readValues()).containsExactly("local");
   }
+
+  @Test
+  void deletesRemoteRecordsIfConfirmationIsRemovedBeforeSweep() {
+    TierScenario tier = createTierWithRemoteRecords();
+
+    assertThat(tier.changeTopic("remote.storage.enable", "false")).isEqualTo(Errors.NONE);
+    assertThat(tier.changeTopic("remote.log.delete.on.disable", null)).isEqualTo(Errors.NONE);
+    assertThat(tier.changeTopic("cleanup.policy", "compact")).isEqualTo(Errors.NONE);
+    assertThat(tier.scenario.getLog(1).getEarliestOffset()).as("before the sweep").isZero();
+    tier.scenario.runForMillis(3000);
+
+    assertThat(tier.listOffset(-2).getResult()).isEqualTo(10);
+    assertThat(tier.remote.listObjects()).isEmpty();
+  }
+
+  @Test
+  void deletesObjectsIfConfirmationIsRemovedDuringStoreOutage() {
+    TierScenario tier = createTierWithRemoteRecords();
+    tier.store.holdRequests((_, _) -> true);
+    tier.recovery.configureTopic("remote.storage.enable", "false");
+    tier.scenario.runForMillis(1000);
+    tier.recovery.configureTopic("remote.log.delete.on.disable", null);
+    tier.scenario.crashAndFence(1);
+    tier.scenario.runForMillis(2000);
+    assertThat(tier.remote.listObjects()).isNotEmpty();
+
+    tier.store.releaseRequests();
+    tier.scenario.runForMillis(5000);
+
+    assertThat(tier.remote.listObjects()).isEmpty();
+  }
+
+  @Test
+  void requiresNewConfirmationAfterTierIsEnabledAgain() {
+    TierScenario tier = createTierWithRemoteRecords();
+    tier.recovery.configureTopic("remote.storage.enable", "false");
+    tier.recovery.configureTopic("remote.log.delete.on.disable", null);
+    tier.scenario.runForMillis(1000);
+    tier.recovery.configureTopic("remote.storage.enable", "true");
+    List<String> values = tier.produceRemoteValues("second", 10);
+
+    assertThat(tier.changeTopic("remote.storage.enable", "false")).isEqualTo(Errors.INVALID_CONFIG);
+    tier.scenario.runForMillis(1000);
+    assertThat(tier.readValues()).isEqualTo(values);
+  }
+
+  /** The topic has 10 remote records and {@code remote.log.delete.on.disable=true}. */
+  private static TierScenario createTierWithRemoteRecords() {
+    var tier = new TierScenario();
+    tier.scenario.cluster.stopCheckingHistory();
+    tier.enableTier();
+    tier.recovery.configureTopic("remote.log.delete.on.disable", "true");
+    tier.produceRemoteValues("remote", 10);
+    return tier;
+  }
 }
