@@ -22,7 +22,8 @@ public record RemoteStorageConfig(
    */
   public static final String DELETION_ORDERED_KEY = "internal.remote.deletion.ordered";
 
-  static final RemoteStorageConfig DEFAULT = new RemoteStorageConfig(false, false, false, false, -2, -2);
+  static final RemoteStorageConfig DEFAULT =
+      new RemoteStorageConfig(false, false, false, false, -2, -2);
 
   /** Returns whether leaders upload records, and drop their local copies. */
   public boolean isOffloading() {

@@ -29,23 +29,27 @@ class TierOutageTest {
 
   @Test
   void expiresRemoteRecords() {
-    tier.recovery.configureTopic("retention.ms", "1");
-    tier.scenario.runForMillis(5000);
-
-    assertThat(tier.listOffset(-2).getResult()).isGreaterThanOrEqualTo(10);
+    checkRetention();
   }
 
   @Test
   @ExpectedToFail(NO_LISTING)
   void searchesTimestampAboveRemoteRecordsAfterLeaderChange() {
     tier.scenario.crashAndFence(1);
-    searchesTimestampAboveRemoteRecords();
+    assertThat(tier.listOffset(Long.MAX_VALUE).error()).isEqualTo(Errors.NONE);
   }
 
   @Test
   @ExpectedToFail(NO_LISTING)
   void expiresRemoteRecordsAfterLeaderChange() {
     tier.scenario.crashAndFence(1);
-    expiresRemoteRecords();
+    checkRetention();
+  }
+
+  private void checkRetention() {
+    tier.recovery.configureTopic("retention.ms", "1");
+    tier.scenario.runForMillis(5000);
+
+    assertThat(tier.listOffset(-2).getResult()).isGreaterThanOrEqualTo(10);
   }
 }
