@@ -84,3 +84,17 @@ All have three brokers that each store every byte, and are **one run each**. "Cl
 
 **What remains is that one thread at a time can add blocks to a file.** On tmpfs the other stripes spin on its lock, which took 1.8 cores. Where new pages or blocks are slow, as in a fresh virtual machine, a broker
 grows by about 200 MB/s until retention supplies files to reuse. Kafka's many files avoid that. Several files per class, or `fallocate` on a disk, are the next step.
+
+## With and without the bypass
+
+The bulk load on tmpfs at 75bcdf75, with `log.wal.bypass.bytes` at its default and out of reach, alternating on 32 quiet cores whose memory had been touched. Steps had 3 s. Cells are MB/s of both drivers, with the lean driver's p50 and p99 in ms.
+
+| Offered | Without | With |
+|---|---|---|
+| 300 | 10 and 18, 10 and 21, 9 and 18 | 10 and 21, 9 and 18 |
+| 800 | 39 and 86, 49 and 98, 34 and 86 | 50 and 105, 43 and 80 |
+| 1,300 | 644, 605, 687 MB/s | 1,185, 1,172 MB/s, with a p99 of 4 s |
+| 1,800 | | 1,210, 1,140 MB/s |
+
+Writing once raises the goodput under overload from about 650 to about 1,200 MB/s, and holds it. The first run with it reached the step of 2,300 and then the script's timeout of 70 s, as did all three runs of Kafka, so those have no figures.
+Commit 7eb20f38 divides a class among four files. It is unmeasured, lacks a level gate, and is not in the product.

@@ -69,3 +69,23 @@ controller crashes coincided with changes that the slow-broker rule made, which 
 | Brokers used 102 cores, a fifth of them for checkpoints, against 86 in [the third keyed run](full-size.md#the-third-keyed-run) | Other machines, the catch-up of those ISR changes, and code without uncommon traps all contribute. They were not separated |
 
 So the question is answered only for correctness. The latency and failover rows do not hold on machines of which a fifth are starved, and the run on 1,000 brokers has to wait for one that passes.
+
+## Dedicated, alternating
+
+Other machines than above, whose worst broker machine lost 2 to 14% of a run's time. Each run had a new cluster, 45 s of warm-up, a step of 15 s, a kill with an outage of 3 s, and a graceful restart of another broker. Run N killed broker N in both builds.
+All nodes of 42a484a9 had completed their JIT warm-up. The balancer moves partitions during the first minute of this load, so leader changes were not new to the brokers, but a crash was.
+
+| Five runs each | 42a484a9 | fe1d4cc6 |
+|---|---|---|
+| Stall in the kill | 157, 165, 107, 204, 159 | 204, 205, 208, 274, 190 |
+| At its return | 126, 155, 117, 61, 92 | 152, 135, 153, 169, 138 |
+| Writable | 50, 73, 1,073, 1,090, 80 | 66, 90, 66, 84, 70 |
+| Consumers' stall | 763, 404, 440, 270, 232 | 877, 230, 237, 278, 194 |
+| Graceful stop | 70, 73, 103, 98, 66 | 146, 135, 273, 112, 193 |
+| Its return | 76, 85, 87, 113, 208 | 149, 165, 296, 286, 145 |
+| Produce p50 | 13.6, 12.4, 13.8, 14.6, 17.0 | 21.1, 21.1, 22.8, 20.7, 19.3 |
+| Produce p99 | 34, 28, 41, 35, 49 | 45, 88, 55, 50, 36 |
+| Records per CPU-second | 8,188, 7,570, 7,412, 8,019, 9,108 | 13,960, 13,386, 12,867, 12,850, 13,005 |
+
+The crash's gain is small, and its ranges touch. Two results are not diagnosed. The probe needed a second twice although no producer waited that long; it retries a partition whose replicas have moved once per second, which may be why.
+And the consumers' median stall is worse than before.

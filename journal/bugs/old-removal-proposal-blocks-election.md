@@ -11,7 +11,7 @@ entry that unfenced it.
 **Fix** There are no removal proposals any more. A fencing moves the broker to the ELR, and only the leader's confirmation of the smaller ISR releases it, which a dead leader cannot send.
 Limiting a proposal to one second came first, and left the same fault for a link that was cut within that second.
 
-**Cost** After each fencing, writes resume one metadata entry later. That entry once took [100 to 270 ms](../leader-authority.md) on separate machines under load. [On one machine](../../docs/performance.md#feature-level-5), the median failover rose from about 80 to 105–125 ms.
+**Cost** After each fencing, writes resume one metadata entry later. That entry once took [100 to 270 ms](../leader-authority.md) on separate machines under load. [On one machine](../measurements-of-d2bcc586.md#feature-level-5), the median failover rose from about 80 to 105–125 ms.
 If the controllers fail between the two entries, the partition waits as if they had failed before the first.
 
 **Test** `RecoveryProgressTest.electsIsrMemberDespiteOldRemovalProposal`, and `electsIsrMemberThatCrashedJustAfterItsLinkWasCut`. `RemovalProposalTest` counts the entries.
