@@ -1,4 +1,4 @@
-# What a Java producer waits for in a failover
+# What a producer waits for in a failover
 
 **Problem.** On `standard`, partitions were writable about 120 ms after a first kill, and producers stalled for 600 to 1,200. On separate machines, a graceful stop and a return stalled
 them for just over 100. A scratch build of kafka-clients 4.4 recorded each iteration of the sender, and each disconnection, refusal, retry and refresh. Times are in milliseconds.
@@ -41,6 +41,20 @@ A broker now closes that connection after 5 idle seconds. It recognizes it by co
 
 **The sequence gap.** The hint that [ends its backoff](first-failover.md#the-gap-in-a-graceful-move) was withheld from producers with over 1,000 partitions on a connection, like all hints. But a rebuild of 6,000 partitions took 2 to 10 in the traces, and no refresh
 can end that backoff. All Java producers now get it. Two runs without it stalled for 151 and 103 at the return, and two with it for 130 and 199, so no gain is shown on one machine.
+
+## librdkafka forgets its new leaders
+
+With librdkafka 2.14.1, a crash stalled about half of the producers for one second. The wrong guess was a stale Metadata response. Its debug log showed a correct one, which named the new leaders and omitted the fenced broker. The client then
+ends that broker's thread, and the ending thread resets the leader of each partition that has not left it yet. Nothing asks again until the next scan of the topics. Producers that happened to get a second response recovered.
+
+For 250 after a fencing, `RecentFencings` therefore keeps that broker in the broker list of responses to librdkafka, with its replicas offline. A silent broker must be omitted, because only that frees its clients, so its announcement ends the listing.
+
+| Eight producers, four brokers, three alternating kills on a busy machine | Producers stalled for over 1,000 | Worst stall |
+|---|---|---|
+| Before | 6, 4, 5 | 1,011, 1,006, 1,108 |
+| After | 0, 0, 0 | 285, 331, 277 |
+
+The rest includes that client's fixed backoff of 100.
 
 ## What remains at a return
 

@@ -223,7 +223,7 @@ public final class BrokerNode implements Node {
     server.setFeatureDescriber(adminApis::describeFeatures);
     clientGate = new ClientGate(services, server, listeners, security);
 
-    SilentBrokerHandler.startHandling(services, server);
+    SilentBrokerHandler.startHandling(services, server, adminApis::handleSilentBroker);
     LoadReporter.startReporting(services, observer);
     session.start(replicas);
   }

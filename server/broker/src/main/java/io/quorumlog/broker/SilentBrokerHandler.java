@@ -31,20 +31,24 @@ final class SilentBrokerHandler {
 
   private final BrokerServices services;
   private final KafkaServer server;
+  private final Runnable silenceListener;
   private final Map<Integer, Long> releaseEndNanosByBrokerId = new TreeMap<>();
 
-  private SilentBrokerHandler(BrokerServices services, KafkaServer server) {
+  private SilentBrokerHandler(BrokerServices services, KafkaServer server, Runnable silenceListener) {
+    this.silenceListener = silenceListener;
     this.services = services;
     this.server = server;
   }
 
-  static void startHandling(BrokerServices services, KafkaServer server) {
+  /** {@code silenceListener} runs before the clients of a silent broker are released. */
+  static void startHandling(BrokerServices services, KafkaServer server, Runnable silenceListener) {
     services
         .session()
-        .setSilenceListener(new SilentBrokerHandler(services, server)::releaseClients);
+        .setSilenceListener(new SilentBrokerHandler(services, server, silenceListener)::releaseClients);
   }
 
   private void releaseClients(List<Integer> silentBrokerIds) {
+    silenceListener.run();
     long endNanos = services.loop().getNanos() + RELEASE_PERIOD_NANOS;
     silentBrokerIds.forEach(brokerId -> releaseEndNanosByBrokerId.put(brokerId, endNanos));
     services.runtime().countEvent("broker.clients_released");

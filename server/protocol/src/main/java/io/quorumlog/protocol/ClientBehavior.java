@@ -106,6 +106,14 @@ public enum ClientBehavior {
     return this == LIBRDKAFKA;
   }
 
+  /**
+   * Whether a client can forget the new leaders that a Metadata response names, if that response
+   * also omits the former leader.
+   */
+  public boolean forgetsLeadersOfUnlistedBroker() {
+    return this == LIBRDKAFKA;
+  }
+
   /** Whether a producer keeps waiting for responses from a broker that its metadata omits. */
   boolean waitsForUnlistedBroker() {
     return this == JAVA;

@@ -40,6 +40,7 @@ import org.apache.kafka.common.message.UpdateFeaturesRequestData;
 /** Creates the handlers of this package and lists the API versions that they serve. */
 public final class AdminApis {
   private final FeatureHandler features;
+  private final MetadataHandler metadataHandler;
   private final List<ApiBinding<?>> bindings = new ArrayList<>();
 
   /**
@@ -61,7 +62,7 @@ public final class AdminApis {
     var controller = new AdminForwarder(runtime, loop, settings, view, session);
     var worker = new ResponseWorker(loop, "admin-response");
     var directory = new BrokerDirectory(runtime, brokerId, view, replicas);
-    var metadata =
+    metadataHandler =
         new MetadataHandler(runtime, settings, view, controller, directory, worker, loop);
 
     var storeCheck = new ObjectStoreCheck(brokerId, hasObjectStore);
@@ -86,7 +87,7 @@ public final class AdminApis {
     bindings.addAll(new ClientQuotaHandler(security).getApiBindings());
     Collections.addAll(
         bindings,
-        ApiBinding.of(MetadataRequestData.class, 0, 13, metadata::handleRequest),
+        ApiBinding.of(MetadataRequestData.class, 0, 13, metadataHandler::handleRequest),
         ApiBinding.of(CreateTopicsRequestData.class, 2, 7, creation::handleRequest),
         ApiBinding.of(CreatePartitionsRequestData.class, 0, 3, growth::handleRequest),
         ApiBinding.of(DeleteTopicsRequestData.class, 1, 6, deletion::handleRequest),
@@ -129,6 +130,11 @@ public final class AdminApis {
 
   public void describeFeatures(ApiVersionsResponseData response) {
     features.describeFeatures(response);
+  }
+
+  /** Called when the controller announces that a fenced broker is silent. */
+  public void handleSilentBroker() {
+    metadataHandler.handleSilentBroker();
   }
 
   public List<ApiBinding<?>> getApiBindings() {

@@ -9,6 +9,7 @@ import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.SessionSettings;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
@@ -50,6 +51,7 @@ final class MetadataHandler {
   private final ResponseWorker worker;
   private final RandomGenerator random;
   private final RefreshBarrier refreshBarrier;
+  private final RecentFencings recentFencings;
 
   private final boolean autoCreatesTopics;
   private final int creationTimeoutMillis;
@@ -79,6 +81,8 @@ final class MetadataHandler {
     refreshBarrier =
         new RefreshBarrier(
             loop, view, action -> controller.waitForCurrentMetadata(_ -> action.run()));
+    recentFencings = new RecentFencings(loop);
+    view.addListener(ListenerStage.BROKER_DIRECTORY, recentFencings::applyDelta);
     autoCreatesTopics = settings.get(AdminSettings.AUTO_CREATE_TOPICS);
     creationTimeoutMillis =
         Math.toIntExact(settings.get(SessionSettings.RESPONSE_TIMEOUT).toMillis());
@@ -115,6 +119,10 @@ final class MetadataHandler {
       controller.waitForCurrentMetadata(
           context, current -> answerRequest(request, context, current));
     }
+  }
+
+  void handleSilentBroker() {
+    recentFencings.handleSilence();
   }
 
   private boolean namesOnlyExistingTopics(MetadataRequestData request) {
@@ -224,13 +232,17 @@ final class MetadataHandler {
       MetadataRequestData request, RequestContext context, TopicSelection selection) {
     Map<UUID, IntSet> withheldLeaders =
         directory.selectWithheldLeaders(context, selection.topics());
-    ClusterDescription cluster =
+    ClusterDescription liveCluster =
         withheldLeaders.isEmpty()
             ? directory.describeClusterOrDisconnect(context)
             : directory.describeLocalImageOrDisconnect(context);
-    if (cluster == null) {
+    if (liveCluster == null) {
       return;
     }
+    ClusterDescription cluster =
+        context.getClientBehavior().forgetsLeadersOfUnlistedBroker() && !context.isFirstRequest()
+            ? recentFencings.addFencedBrokers(liveCluster)
+            : liveCluster;
     short version = context.getApiVersion();
     Access reportedAccess = request.includeTopicAuthorizedOperations() ? context.getAccess() : null;
     int clusterOperations =

@@ -107,6 +107,59 @@ class ClientReleaseTest {
     assertThat(scenario.getEventCount("broker.clients_released")).isZero();
   }
 
+  @Test
+  void listsCrashedBrokerBrieflyForLibrdkafka() {
+    scenario.client.announceSoftware("librdkafka", "2.14.1");
+    startIdempotentProducer();
+
+    crashBroker();
+
+    MetadataResponseData response = fetchOrdersMetadata();
+    assertThat(response.brokers().find(1)).isNotNull();
+    var partition = response.topics().find("orders").partitions().getFirst();
+    assertThat(partition.leaderId()).isIn(2, 3);
+    assertThat(partition.offlineReplicas()).containsExactly(1);
+    scenario.runForMillis(300);
+    assertThat(fetchOrdersMetadata().brokers().find(1)).isNull();
+  }
+
+  @Test
+  void omitsCrashedBrokerForJavaClient() {
+    startIdempotentProducer();
+
+    crashBroker();
+
+    assertThat(fetchOrdersMetadata().brokers().find(1)).isNull();
+  }
+
+  /** With this timeout, the fencing and the announcement of the silence coincide. */
+  @Test
+  void omitsSilentBrokerForLibrdkafkaAtItsRelease() {
+    scenario = createScenario(Scenario.createBuilder().setting("broker.session.timeout.ms", "900"));
+    scenario.client.announceSoftware("librdkafka", "2.14.1");
+    startIdempotentProducer();
+
+    silenceBroker();
+
+    assertThat(fetchOrdersMetadata().brokers().find(1)).isNull();
+  }
+
+  private void crashBroker() {
+    scenario.getMachine(1).crash();
+    scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
+  }
+
+  private MetadataResponseData fetchOrdersMetadata() {
+    var request =
+        new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("orders")));
+    return scenario
+        .<MetadataResponseData>callClient(
+            callback ->
+                scenario.client.sendRequest(4, request, 12, MetadataResponseData.class, callback))
+        .getResult();
+  }
+
   private void silenceBroker() {
     scenario.getMachine(1).losePower();
     scenario.cluster.waitUntil(
