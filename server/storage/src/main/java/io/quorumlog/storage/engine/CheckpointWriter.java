@@ -485,7 +485,7 @@ final class CheckpointWriter {
                 source.findRetention(entry.getKey().topicId()),
                 sumCommittedBytes(log),
                 getExtentLimit(log));
-        logsByClass.computeIfAbsent(segmentClass, _ -> new ArrayList<>()).add(entry);
+        logsByClass.computeIfAbsent(SegmentClasses.addLane(segmentClass, entry.getKey()), _ -> new ArrayList<>()).add(entry);
       }
     }
     return logsByClass;

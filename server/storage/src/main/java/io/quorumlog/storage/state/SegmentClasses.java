@@ -1,5 +1,6 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.storage.RetentionSource.Retention;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -63,10 +64,20 @@ public final class SegmentClasses {
   /** Any other change of density needs this many checkpoints in a row. */
   private static final int MIN_MISMATCH_COUNT = 4;
 
+  private static final int LANE_COUNT = 4;
+  private static final int LANE_STRIDE = 32;
+
   private SegmentClasses() {}
 
   public static boolean isSparse(int segmentClass) {
     return segmentClass % 2 == 1;
+  }
+
+  /** Divides each dense class among several files, which can grow in parallel. */
+  public static int addLane(int segmentClass, PartitionId partitionId) {
+    return isSparse(segmentClass) || segmentClass == UNCLASSIFIED
+        ? segmentClass
+        : segmentClass % LANE_STRIDE + LANE_STRIDE * Math.floorMod(partitionId.hashCode(), LANE_COUNT);
   }
 
   /** Returns the class that {@link #selectClass} usually gives a log with much data. */

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.wal;
 
+import java.util.Collections;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.runtime.Disk;
@@ -39,8 +40,6 @@ public final class OpenSegments {
   /** A file costs a sync, so it must get this many times the minimum of one partition. */
   private static final int MIN_FILE_TO_RUN_RATIO = 4;
 
-  private static final int MAX_STRIPE_COUNT = 4;
-
   /** In units of {@link WalSector#getIoBufferBytes}. */
   private static final int STRIPE_BUFFER_COUNT = 2;
 
@@ -79,11 +78,24 @@ public final class OpenSegments {
    */
   List<WalFrame> writeBatches(FrameBytes frame, List<Batch> batches, RetentionSource source)
       throws IOException {
-    List<WalFrame> references = new ArrayList<>();
+    List<WalFrame> references = Collections.synchronizedList(new ArrayList<>());
+    List<Disk.BlockingIo> writes = new ArrayList<>();
     for (Map.Entry<Integer, List<Batch>> entry : selectBatches(batches, source).entrySet()) {
       OpenSegment segment =
           segmentsByClass.computeIfAbsent(entry.getKey(), _ -> new OpenSegment(nextFileNumber++));
-      references.addAll(appendBatches(segment, frame, entry.getValue()));
+      DiskFile file = segment.file != null ? segment.file : createFile(segment.fileNumber);
+      segment.file = file;
+      ByteBuffer buffer = getStripeBuffer(writes.size());
+      var stripe = new Stripe(segment.sizeBytes, entry.getValue());
+      writes.add(
+          () -> {
+            references.addAll(List.of(writeStripe(segment.fileNumber, file, stripe, frame, buffer)));
+            file.sync();
+            segment.sizeBytes = getEndOffset(stripe);
+          });
+    }
+    if (!writes.isEmpty()) {
+      runInParallel(writes);
     }
     references.sort(Comparator.comparingLong(WalFrame::position));
     return references;
@@ -127,7 +139,7 @@ public final class OpenSegments {
           if (sumSizeBytes(run) >= minRunBytes) {
             batchesByClass
                 .computeIfAbsent(
-                    SegmentClasses.getDenseClass(source.findRetention(partitionId.topicId())),
+                    SegmentClasses.addLane(SegmentClasses.getDenseClass(source.findRetention(partitionId.topicId())), partitionId),
                     _ -> new ArrayList<>())
                 .addAll(run);
           }
@@ -136,27 +148,6 @@ public final class OpenSegments {
         .values()
         .removeIf(all -> sumSizeBytes(all) < MIN_FILE_TO_RUN_RATIO * minRunBytes);
     return batchesByClass;
-  }
-
-  private List<WalFrame> appendBatches(OpenSegment segment, FrameBytes frame, List<Batch> batches)
-      throws IOException {
-    DiskFile file = segment.file != null ? segment.file : createFile(segment.fileNumber);
-    segment.file = file;
-    List<Stripe> stripes = divideBatches(batches, segment.sizeBytes);
-    WalFrame[][] references = new WalFrame[stripes.size()][];
-    List<Disk.BlockingIo> writes = new ArrayList<>();
-    for (int index = 0; index < stripes.size(); index++) {
-      int stripeIndex = index;
-      ByteBuffer buffer = getStripeBuffer(index);
-      writes.add(
-          () ->
-              references[stripeIndex] =
-                  writeStripe(segment.fileNumber, file, stripes.get(stripeIndex), frame, buffer));
-    }
-    runInParallel(writes);
-    file.sync();
-    segment.sizeBytes = getEndOffset(stripes.getLast());
-    return Arrays.stream(references).flatMap(Arrays::stream).toList();
   }
 
   private DiskFile createFile(int fileNumber) throws IOException {
@@ -175,27 +166,6 @@ public final class OpenSegments {
       throw e;
     }
     return file;
-  }
-
-  /** Each stripe but the last fills a buffer at least once. */
-  private List<Stripe> divideBatches(List<Batch> batches, long fileOffset) {
-    long minStripeBytes =
-        Math.max(stripeBufferBytes, Math.ceilDiv(sumSizeBytes(batches), MAX_STRIPE_COUNT));
-    List<Stripe> stripes = new ArrayList<>();
-    int firstIndex = 0;
-    long stripeBytes = 0;
-    for (int index = 0; index < batches.size(); index++) {
-      stripeBytes += batches.get(index).sizeBytes();
-      if (stripeBytes >= minStripeBytes || index == batches.size() - 1) {
-        stripes.add(
-            new Stripe(
-                stripes.isEmpty() ? fileOffset : getEndOffset(stripes.getLast()),
-                batches.subList(firstIndex, index + 1)));
-        firstIndex = index + 1;
-        stripeBytes = 0;
-      }
-    }
-    return stripes;
   }
 
   private ByteBuffer getStripeBuffer(int stripeIndex) {
