@@ -82,7 +82,7 @@ public final class FeatureLevels {
    */
   public static final int MIN_SUPPORTED = 6;
 
-  public static final int LATEST = 7;
+  public static final int LATEST = 8;
 
   private FeatureLevels() {}
 }
