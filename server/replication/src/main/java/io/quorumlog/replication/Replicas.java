@@ -1,6 +1,7 @@
 package io.quorumlog.replication;
 
 import io.quorumlog.common.CatchUpProgress;
+import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.LocalReplicas;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -46,6 +47,10 @@ public interface Replicas extends LocalReplicas {
    * or after the stall timeout. Unlike a removal by the controller, that suspends no commits.
    */
   void leaveFollowedIsrs(Runnable onComplete);
+
+  default Map<WriteStage, DurationHistogram> getStageDurations() {
+    return Map.of();
+  }
 
   default CatchUpProgress getCatchUpProgress() {
     return CatchUpProgress.NONE;

@@ -121,6 +121,9 @@ class MonitoringTest {
         .contains("quorumlog_request_errors_total{api=\"Produce\",error=\"INVALID_TIMESTAMP\"} 1.0")
         .doesNotContain(TOPIC);
     assertThat(fetchText(1, "/metrics") + fetchText(2, "/metrics") + fetchText(3, "/metrics"))
+        .containsPattern("write_stage_seconds_count\\{stage=\"tick\"} [1-9]")
+        .containsPattern("write_stage_seconds_count\\{stage=\"replication\"} [1-9]")
+        .containsPattern("write_stage_seconds_count\\{stage=\"follower_sync\"} [1-9]")
         .contains(
             "quorumlog_request_errors_total{api=\"Metadata\",error=\"UNKNOWN_TOPIC_ID\"} 1.0");
     assertThat(controller)

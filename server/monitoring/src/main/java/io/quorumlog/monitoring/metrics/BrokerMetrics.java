@@ -9,8 +9,10 @@ import io.quorumlog.coordinator.transaction.TransactionStatistics;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.monitoring.http.LoopReader;
+import io.quorumlog.replication.WriteStage;
 import io.quorumlog.tier.TierStatistics;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -25,6 +27,7 @@ public final class BrokerMetrics {
       boolean isQuorumReachable,
       boolean isDiskNearlyFull,
       long walPosition,
+      Map<WriteStage, DurationHistogram> stageDurations,
       CatchUpProgress catchUp,
       TransactionStatistics transactions,
       @Nullable TierStatistics tier) {}
@@ -43,6 +46,7 @@ public final class BrokerMetrics {
                     broker.isQuorumReachable(),
                     broker.getLogStore().isDiskNearlyFull(),
                     broker.getLogStore().getSyncedPosition(),
+                    broker.getReplicas().getStageDurations(),
                     broker.getReplicas().getCatchUpProgress(),
                     broker.getCoordinator().collectTransactionStatistics(),
                     broker.getTier().collectStatistics()));
@@ -64,6 +68,17 @@ public final class BrokerMetrics {
         "broker_wal_bytes",
         "Bytes synced to the write-ahead log, as leader or follower.",
         Map.of(Labels.EMPTY, state.walPosition()));
+    Map<Labels, DurationHistogram> stageDurations = new HashMap<>();
+    state
+        .stageDurations()
+        .forEach(
+            (stage, histogram) ->
+                stageDurations.put(
+                    Labels.of("stage", stage.name().toLowerCase(Locale.ROOT)), histogram));
+    metrics.addHistograms(
+        "broker_write_stage_seconds",
+        "The waits of writes, once per frame or tick.",
+        stageDurations);
     metrics.addGauge(
         "broker_catch_up_remaining_bytes",
         "The bytes that this broker has yet to copy for its lagging and added replicas.",

@@ -43,7 +43,7 @@ final class CatchUpReceiver implements ConnectionHandler {
     this.rate = rate;
     this.acceptor = acceptor;
     this.connection = connection;
-    this.acks = new AckQueue(environment.store(), scheduler);
+    this.acks = new AckQueue(environment, scheduler);
   }
 
   /** Returns the sender's last estimate, or 0 if it has since stopped sending. */

@@ -1,7 +1,10 @@
 package io.quorumlog.replication.link;
 
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.WriteStage;
 import io.quorumlog.replication.tick.FlushScheduler;
+import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.LogStore;
 import java.util.ArrayDeque;
 
@@ -12,18 +15,23 @@ public final class AckQueue {
   /** A sender keeps fewer frames than this unacknowledged. Exceeding it closes the connection. */
   static final int MAX_FRAME_COUNT = 4_096;
 
+  /** A {@code walPosition} of 0 needs no sync. */
+  private record ReceivedFrame(long walPosition, long receiveNanos) {}
+
+  private final EventLoop loop;
   private final LogStore store;
   private final FlushScheduler scheduler;
-  private final ArrayDeque<Long> walPositions = new ArrayDeque<>();
+  private final ArrayDeque<ReceivedFrame> frames = new ArrayDeque<>();
   private long syncedSequence;
 
-  public AckQueue(LogStore store, FlushScheduler scheduler) {
-    this.store = store;
+  public AckQueue(ReplicationEnvironment environment, FlushScheduler scheduler) {
+    this.loop = environment.loop();
+    this.store = environment.store();
     this.scheduler = scheduler;
   }
 
   public long getReceivedSequence() {
-    return syncedSequence + walPositions.size();
+    return syncedSequence + frames.size();
   }
 
   public long getSyncedSequence() {
@@ -31,15 +39,15 @@ public final class AckQueue {
   }
 
   public boolean isEmpty() {
-    return walPositions.isEmpty();
+    return frames.isEmpty();
   }
 
   public void addFrame(boolean needsSync) {
-    if (walPositions.size() >= MAX_FRAME_COUNT) {
+    if (frames.size() >= MAX_FRAME_COUNT) {
       throw new MalformedMessageException(
           "more than %d unacknowledged frames".formatted(MAX_FRAME_COUNT));
     }
-    walPositions.add(needsSync ? store.getAppendedPosition() : 0);
+    frames.add(new ReceivedFrame(needsSync ? store.getAppendedPosition() : 0, loop.getNanos()));
     if (needsSync) {
       scheduler.requestSync();
     }
@@ -51,10 +59,13 @@ public final class AckQueue {
    */
   public boolean advanceSyncedSequence() {
     long previousSequence = syncedSequence;
-    while (!walPositions.isEmpty()
-        && walPositions.element() <= store.getSyncedPosition()
+    while (!frames.isEmpty()
+        && frames.element().walPosition <= store.getSyncedPosition()
         && store.isAcceptingAppends()) {
-      walPositions.remove();
+      ReceivedFrame frame = frames.remove();
+      if (frame.walPosition > 0) {
+        scheduler.recordStage(WriteStage.FOLLOWER_SYNC, loop.getNanos() - frame.receiveNanos);
+      }
       syncedSequence++;
     }
     return syncedSequence > previousSequence;

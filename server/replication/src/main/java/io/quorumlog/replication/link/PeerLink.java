@@ -6,6 +6,7 @@ import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.replication.ReplicationEnvironment;
+import io.quorumlog.replication.WriteStage;
 import io.quorumlog.replication.tick.FlushScheduler;
 import io.quorumlog.replication.tick.TickClock;
 import io.quorumlog.runtime.CompositeOutput;
@@ -97,7 +98,7 @@ public final class PeerLink {
     this.peer = peer;
     this.connection = connection;
     this.peerBrokerEpoch = peerBrokerEpoch;
-    this.acks = new AckQueue(environment.store(), scheduler);
+    this.acks = new AckQueue(environment, scheduler);
     this.pushStream = new PushStream(environment, this);
     this.receiveStream = new ReceiveStream(environment.runtime(), listener, this);
     this.snapshotTransfers = new SnapshotTransfers(environment, this);
@@ -136,6 +137,7 @@ public final class PeerLink {
   }
 
   void recordAckLatency(long latencyNanos) {
+    scheduler.recordStage(WriteStage.REPLICATION, latencyNanos);
     peer.recordAckLatency(latencyNanos);
     if (mayLengthenTick()) {
       scheduler.recordAckLatency(latencyNanos);

@@ -1,6 +1,7 @@
 package io.quorumlog.replication.manager;
 
 import io.quorumlog.common.CatchUpProgress;
+import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -17,6 +18,7 @@ import io.quorumlog.replication.Replicas;
 import io.quorumlog.replication.ReplicationConfig;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.ReplicationSettings;
+import io.quorumlog.replication.WriteStage;
 import io.quorumlog.replication.catchup.CatchUpService;
 import io.quorumlog.replication.isr.IsrProposer;
 import io.quorumlog.replication.isr.LeadershipConfirmations;
@@ -151,6 +153,11 @@ public final class ReplicaManager implements Replicas {
   @Override
   public @Nullable Replica getReplica(PartitionId partitionId) {
     return replicas.get(partitionId);
+  }
+
+  @Override
+  public Map<WriteStage, DurationHistogram> getStageDurations() {
+    return services.scheduler().getStageDurations();
   }
 
   @Override

@@ -1,10 +1,14 @@
 package io.quorumlog.replication.tick;
 
+import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.replication.Replicas;
+import io.quorumlog.replication.WriteStage;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.storage.LogStore;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,9 @@ public final class FlushScheduler {
   private final Trigger tickTrigger = new Trigger(this::runTick);
   private final Trigger flushTrigger = new Trigger(this::flushAndSync);
   private final Trigger syncTrigger = new Trigger(this::startSync);
+
+  private final Map<WriteStage, DurationHistogram> stageDurations = new EnumMap<>(WriteStage.class);
+  private long firstFlushRequestNanos;
 
   /** The multiple of the interval at which the last tick was due. */
   private long tickStartNanos;
@@ -70,6 +77,9 @@ public final class FlushScheduler {
 
   /** Runs {@code flush} with the next tick. A link calls this once per flush. */
   public void enqueueFlush(Runnable flush) {
+    if (linkFlushes.isEmpty()) {
+      firstFlushRequestNanos = loop.getNanos();
+    }
     linkFlushes.add(flush);
     requestSync();
   }
@@ -125,6 +135,14 @@ public final class FlushScheduler {
     interval.recordAckLatency(latencyNanos);
   }
 
+  public void recordStage(WriteStage stage, long durationNanos) {
+    stageDurations.computeIfAbsent(stage, _ -> new DurationHistogram()).recordNanos(durationNanos);
+  }
+
+  public Map<WriteStage, DurationHistogram> getStageDurations() {
+    return Map.copyOf(stageDurations);
+  }
+
   private void beginTick(long startNanos) {
     tickStartNanos = startNanos;
     expectedLinkCount = Math.max(activeLinkCount, previousActiveLinkCount);
@@ -150,6 +168,9 @@ public final class FlushScheduler {
   }
 
   private void flushLinks() {
+    if (!linkFlushes.isEmpty()) {
+      recordStage(WriteStage.TICK, loop.getNanos() - firstFlushRequestNanos);
+    }
     for (int remaining = linkFlushes.size(); remaining > 0; remaining--) {
       linkFlushes.remove().run();
     }
