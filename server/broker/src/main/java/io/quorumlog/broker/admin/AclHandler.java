@@ -274,7 +274,7 @@ final class AclHandler {
     }
   }
 
-  private static AclBinding convertToBinding(Acl acl) {
+  static AclBinding convertToBinding(Acl acl) {
     return new AclBinding(
         new ResourcePattern(
             ResourceType.fromCode((byte) acl.resourceTypeCode()),

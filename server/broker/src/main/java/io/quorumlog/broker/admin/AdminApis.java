@@ -69,7 +69,8 @@ public final class AdminApis {
     var growth = new CreatePartitionsHandler(controller, worker);
     var elections = new ElectionHandler(view, controller, worker);
     var reassignments = new ReassignmentHandler(view, controller, worker);
-    var deletion = new DeleteTopicsHandler(controller, worker);
+    var deletion =
+        new DeleteTopicsHandler(controller, worker, settings.get(AdminSettings.DELETE_TOPICS));
     var loggers = new BrokerLoggers(brokerId, runtime.findLogLevels());
     var descriptions =
         new DescribeConfigsHandler(settings, brokerSettings, loggers, view, controller, worker);

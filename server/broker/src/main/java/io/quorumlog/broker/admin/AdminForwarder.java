@@ -309,12 +309,15 @@ final class AdminForwarder {
             > SLICE_BYTES) {
       slice = slice.subList(0, slice.size() / 2);
     }
+    AdminRequest request = translation.requestFactory.apply(slice);
+    var audit = new AdminRequestAudit(context, view.getImage());
     sendRequest(
-        translation.requestFactory.apply(slice),
+        request,
         slice.size(),
         getRemainingNanos(deadlineNanos),
         context.containFailures(
             sliceResults -> {
+              audit.logResults(request, sliceResults);
               results.addAll(sliceResults);
               sendSlices(context, translation, items, results, deadlineNanos, callback);
             }));

@@ -12,6 +12,12 @@ public final class AdminSettings {
           true,
           "Whether a Metadata request may create an unknown topic.");
 
+  public static final Setting<Boolean> DELETE_TOPICS =
+      Setting.ofBoolean(
+          "delete.topic.enable",
+          true,
+          "Whether this broker accepts the deletion of topics. Give all brokers the same value.");
+
   public static final Setting<Duration> METADATA_WAIT =
       Setting.ofMillis(
           "metadata.response.max.wait.ms",
@@ -45,6 +51,7 @@ public final class AdminSettings {
   public static final List<Setting<?>> ALL =
       List.of(
           AUTO_CREATE_TOPICS,
+          DELETE_TOPICS,
           METADATA_WAIT,
           REQUEST_TIMEOUT,
           CACHE_SIZE_BYTES,

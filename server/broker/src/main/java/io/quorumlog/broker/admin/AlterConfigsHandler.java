@@ -2,6 +2,7 @@ package io.quorumlog.broker.admin;
 
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.protocol.Access;
+import io.quorumlog.protocol.AuditLine;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
@@ -72,7 +73,7 @@ final class AlterConfigsHandler {
     if (resources.size() == 1
         && resources.getFirst().typeId == ConfigResource.Type.BROKER_LOGGER.id()) {
       Resource resource = resources.getFirst();
-      TopicResult result = changeLogLevels(resource, validateOnly, context.getAccess());
+      TopicResult result = changeLogLevels(resource, validateOnly, context);
       context.sendResponse(createIncrementalResponse(List.of(new ItemResult<>(resource, result))));
       return;
     }
@@ -105,10 +106,22 @@ final class AlterConfigsHandler {
     return resources;
   }
 
-  private TopicResult changeLogLevels(Resource resource, boolean validateOnly, Access access) {
+  private TopicResult changeLogLevels(
+      Resource resource, boolean validateOnly, RequestContext context) {
     try {
-      access.checkConfigResource(AclOperation.ALTER_CONFIGS, resource.typeId, resource.name);
-      loggers.changeLevels(resource.name, resource.changes, validateOnly);
+      context
+          .getAccess()
+          .checkConfigResource(AclOperation.ALTER_CONFIGS, resource.typeId, resource.name);
+      loggers.changeLevels(resource.name, resource.changes, /* validateOnly= */ true);
+      if (!validateOnly) {
+        // The line comes first, because the change may disable the audit logger.
+        AdminRequestAudit.addConfigs(
+                new AuditLine("alter_log_levels", context),
+                resource.changes,
+                /* isValidated= */ true)
+            .logResult(Errors.NONE);
+        loggers.changeLevels(resource.name, resource.changes, /* validateOnly= */ false);
+      }
       return TopicResult.SUCCESS;
     } catch (ApiException e) {
       return TopicResult.createFailure(e);

@@ -80,19 +80,29 @@ final class ClientQuotaHandler {
   /** All {@code quotas} have the same entity. */
   private static DescribeClientQuotasResponseData.EntryData describeEntity(
       List<ClientQuota> quotas) {
-    ClientQuota.Key key = quotas.getFirst().key();
-    var entry = new DescribeClientQuotasResponseData.EntryData();
-    addEntityPart(entry.entity(), ClientQuotaEntity.USER, key.userMatch(), key.userName());
-    addEntityPart(entry.entity(), ClientQuotaEntity.CLIENT_ID, key.clientMatch(), key.clientId());
+    var entry =
+        new DescribeClientQuotasResponseData.EntryData()
+            .setEntity(listEntityParts(quotas.getFirst().key()));
     for (ClientQuota quota : quotas) {
       entry
           .values()
           .add(
               new DescribeClientQuotasResponseData.ValueData()
-                  .setKey(QUOTA_NAMES.get(quota.key().kind().ordinal()))
+                  .setKey(getQuotaName(quota.key().kind()))
                   .setValue((double) quota.bytesPerSecond()));
     }
     return entry;
+  }
+
+  static String getQuotaName(Kind kind) {
+    return QUOTA_NAMES.get(kind.ordinal());
+  }
+
+  static List<DescribeClientQuotasResponseData.EntityData> listEntityParts(ClientQuota.Key key) {
+    List<DescribeClientQuotasResponseData.EntityData> parts = new ArrayList<>();
+    addEntityPart(parts, ClientQuotaEntity.USER, key.userMatch(), key.userName());
+    addEntityPart(parts, ClientQuotaEntity.CLIENT_ID, key.clientMatch(), key.clientId());
+    return parts;
   }
 
   private static boolean matchesFilter(

@@ -8,6 +8,7 @@ import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest.DeleteTopics;
+import io.quorumlog.protocol.admin.TopicResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -21,10 +22,15 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Answers DeleteTopics, by name or by id. */
 final class DeleteTopicsHandler {
+  /** The first version whose clients know TOPIC_DELETION_DISABLED. */
+  private static final int DISABLED_ERROR_VERSION = 3;
+
   private final AdminForwarder controller;
   private final ResponseWorker worker;
+  private final boolean isDeletionEnabled;
 
-  DeleteTopicsHandler(AdminForwarder controller, ResponseWorker worker) {
+  DeleteTopicsHandler(AdminForwarder controller, ResponseWorker worker, boolean isDeletionEnabled) {
+    this.isDeletionEnabled = isDeletionEnabled;
     this.controller = controller;
     this.worker = worker;
   }
@@ -50,6 +56,21 @@ final class DeleteTopicsHandler {
 
   private void deleteTopics(
       List<DeletableTopicResult> topics, int timeoutMillis, RequestContext context) {
+    if (!isDeletionEnabled) {
+      TopicResult refusal =
+          TopicResult.createFailure(
+              context.getApiVersion() < DISABLED_ERROR_VERSION
+                  ? Errors.INVALID_REQUEST
+                  : Errors.TOPIC_DELETION_DISABLED,
+              "Topic deletion is disabled by delete.topic.enable=false.");
+      worker.sendSizedResponse(
+          context,
+          topics.size(),
+          () ->
+              createResponse(
+                  topics.stream().map(topic -> new ItemResult<>(topic, refusal)).toList()));
+      return;
+    }
     Translation<DeletableTopicResult, UUID> translation =
         new Translation<>(
             topics,

@@ -7,6 +7,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.protocol.AuditLine;
 import io.quorumlog.protocol.RequestContext;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -86,18 +87,26 @@ final class FeatureHandler {
             : defaultTimeoutNanos,
         response ->
             context.runContained(
-                () ->
-                    context.sendResponse(
-                        switch (response) {
-                          case ControllerResponse.Completed _ ->
-                              createSuccess(context.getApiVersion());
-                          case ControllerResponse.Rejected(String reason) ->
-                              createFailure(Errors.INVALID_UPDATE_VERSION, reason);
-                          default ->
-                              createFailure(
-                                  Errors.REQUEST_TIMED_OUT,
-                                  "No active controller answered within the timeout. The level may still be raised.");
-                        })));
+                () -> {
+                  UpdateFeaturesResponseData converted =
+                      switch (response) {
+                        case ControllerResponse.Completed _ ->
+                            createSuccess(context.getApiVersion());
+                        case ControllerResponse.Rejected(String reason) ->
+                            createFailure(Errors.INVALID_UPDATE_VERSION, reason);
+                        default ->
+                            createFailure(
+                                Errors.REQUEST_TIMED_OUT,
+                                "No active controller answered within the timeout. The level may still be raised.");
+                      };
+                  Errors result = Errors.forCode(converted.errorCode());
+                  if (!request.validateOnly() && AuditLine.mayHaveTakenEffect(result)) {
+                    new AuditLine("raise_feature_level", context)
+                        .addField("level", update.maxVersionLevel())
+                        .logResult(result);
+                  }
+                  context.sendResponse(converted);
+                }));
   }
 
   private static UpdateFeaturesResponseData createSuccess(int apiVersion) {

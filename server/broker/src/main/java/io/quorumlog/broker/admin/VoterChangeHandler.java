@@ -7,6 +7,7 @@ import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.protocol.AuditLine;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.raft.VoterChange;
@@ -61,7 +62,7 @@ final class VoterChangeHandler {
         request.clusterId(),
         version -> createChange(version, request.voterId(), endpoint, request.voterDirectoryId()),
         Math.min(timeoutNanos, maxTimeoutNanos),
-        responder);
+        addAudit("add_controller", request.voterId(), context, responder));
   }
 
   void handleRemoval(RemoveRaftVoterRequestData request, RequestContext context) {
@@ -69,11 +70,28 @@ final class VoterChangeHandler {
         request.clusterId(),
         version -> createChange(version, request.voterId(), null, request.voterDirectoryId()),
         maxTimeoutNanos,
-        (error, message) ->
-            context.sendResponse(
-                new RemoveRaftVoterResponseData()
-                    .setErrorCode(error.code())
-                    .setErrorMessage(message)));
+        addAudit(
+            "remove_controller",
+            request.voterId(),
+            context,
+            (error, message) ->
+                context.sendResponse(
+                    new RemoveRaftVoterResponseData()
+                        .setErrorCode(error.code())
+                        .setErrorMessage(message))));
+  }
+
+  private static BiConsumer<Errors, @Nullable String> addAudit(
+      String action,
+      int voterId,
+      RequestContext context,
+      BiConsumer<Errors, @Nullable String> responder) {
+    return (error, message) -> {
+      if (AuditLine.mayHaveTakenEffect(error)) {
+        new AuditLine(action, context).addField("controller", voterId).logResult(error);
+      }
+      responder.accept(error, message);
+    };
   }
 
   private static @Nullable Endpoint findEndpoint(AddRaftVoterRequestData request) {

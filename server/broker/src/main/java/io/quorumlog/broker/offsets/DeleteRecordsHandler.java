@@ -7,6 +7,7 @@ import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.Timing;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.AuditLine;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
 import io.quorumlog.protocol.ResponseWorker;
@@ -52,13 +53,16 @@ public final class DeleteRecordsHandler {
     // deletion that they lack could be undone.
     tasks.start(
         request.topics().stream().mapToLong(topic -> 1 + topic.partitions().size()).sum(),
-        () -> addTasks(request, response, tasks),
+        () -> addTasks(request, response, tasks, context),
         deadlines,
         request.timeoutMs() > 0 ? request.timeoutMs() : Timing.DEFAULT_REQUEST_TIMEOUT_MILLIS);
   }
 
   private void addTasks(
-      DeleteRecordsRequestData request, DeleteRecordsResponseData response, PartitionTasks tasks) {
+      DeleteRecordsRequestData request,
+      DeleteRecordsResponseData response,
+      PartitionTasks tasks,
+      RequestContext context) {
     List<DeleteRecordsTopicResult> topicResults = new ArrayList<>();
     for (DeleteRecordsTopic topic : request.topics()) {
       DeleteRecordsTopicResult topicResult = new DeleteRecordsTopicResult().setName(topic.name());
@@ -79,7 +83,7 @@ public final class DeleteRecordsHandler {
                 tasks.runIfConfirmed(
                     leader,
                     onComplete,
-                    () -> deleteRecords(leader, partition.offset(), result, onComplete)));
+                    () -> deleteRecords(leader, partition.offset(), result, context, onComplete)));
       }
       ResponseTables.fillByIndex(
           topicResult.partitions(),
@@ -98,6 +102,7 @@ public final class DeleteRecordsHandler {
       Replica leader,
       long offset,
       DeleteRecordsPartitionResult result,
+      RequestContext context,
       Consumer<Errors> onComplete) {
     TopicImage topic = leaders.getImage().getTopic(leader.getPartitionId().topicId());
     long highWatermark = leader.getLog().getHighWatermark();
@@ -114,12 +119,20 @@ public final class DeleteRecordsHandler {
           Math.max(
               offset == HIGH_WATERMARK_OFFSET ? highWatermark : offset,
               leader.getLog().getEarliestOffset());
+      boolean raisesStartOffset = startOffset > leader.getLog().getEarliestOffset();
       try {
         leader.deleteRecordsBefore(
             startOffset,
             error -> {
               if (error == Errors.NONE) {
                 result.setLowWatermark(startOffset);
+              }
+              if (raisesStartOffset) {
+                new AuditLine("delete_records", context)
+                    .addField("topic", topic.getName())
+                    .addField("partition", result.partitionIndex())
+                    .addField("before_offset", startOffset)
+                    .logResult(error);
               }
               onComplete.accept(error);
             });

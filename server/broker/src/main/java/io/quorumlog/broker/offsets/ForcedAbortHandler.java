@@ -6,6 +6,7 @@ import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.common.Timing;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.AuditLine;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.runtime.EventLoop;
@@ -48,12 +49,16 @@ public final class ForcedAbortHandler {
                 .flatMap(marker -> marker.topics().stream())
                 .mapToLong(topic -> 1 + topic.partitionIndexes().size())
                 .sum(),
-        () -> request.markers().forEach(marker -> response.markers().add(addTasks(marker, tasks))),
+        () ->
+            request
+                .markers()
+                .forEach(marker -> response.markers().add(addTasks(marker, tasks, context))),
         deadlines,
         Timing.DEFAULT_REQUEST_TIMEOUT_MILLIS);
   }
 
-  private static WritableTxnMarkerResult addTasks(WritableTxnMarker marker, PartitionTasks tasks) {
+  private static WritableTxnMarkerResult addTasks(
+      WritableTxnMarker marker, PartitionTasks tasks, RequestContext context) {
     var markerResult = new WritableTxnMarkerResult().setProducerId(marker.producerId());
     for (WritableTxnMarkerTopic topic : marker.topics()) {
       var topicResult = new WritableTxnMarkerTopicResult().setName(topic.name());
@@ -72,7 +77,19 @@ public final class ForcedAbortHandler {
               LeaderLookup.NO_EPOCH,
               result::setErrorCode,
               (leader, onComplete) ->
-                  leader.abortTransaction(marker.producerId(), marker.producerEpoch(), onComplete));
+                  leader.abortTransaction(
+                      marker.producerId(),
+                      marker.producerEpoch(),
+                      error -> {
+                        if (AuditLine.mayHaveTakenEffect(error)) {
+                          new AuditLine("abort_transaction", context)
+                              .addField("topic", topic.name())
+                              .addField("partition", partitionIndex)
+                              .addField("producer_id", marker.producerId())
+                              .logResult(error);
+                        }
+                        onComplete.accept(error);
+                      }));
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.security;
 
-import io.quorumlog.common.LogThrottle;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.Acl;
@@ -10,6 +9,7 @@ import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.AuditLine;
 import io.quorumlog.protocol.Authorizer;
 import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.protocol.RequestContext;
@@ -49,7 +49,6 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
   private final boolean hasAutomaticEnforcement;
   private final Map<String, List<String>> mechanismsByListenerName = new HashMap<>();
   private final Set<SecuredSession> saslSessions = new LinkedHashSet<>();
-  private final LogThrottle denialThrottle = new LogThrottle();
   private SecurityImage image;
   private volatile Policy policy;
 
@@ -68,6 +67,7 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
             runtime,
             loop,
             new CredentialVerifier(loop, metadata),
+            new DenialLog(runtime, loop, AuditLine::logLine),
             settings.get(SecuritySettings.AUTHENTICATION_TIMEOUT).toNanos(),
             settings.get(SecuritySettings.FAILURE_DELAY).toNanos());
     for (ClientListener listener : listeners) {
@@ -146,7 +146,7 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
         : new LoggingAccess(
             new AclAccess(image.getAcls(principal), image.getAcls(Acl.WILDCARD_PRINCIPAL), host),
             principal,
-            () -> denialThrottle.tryAcquire(sasl.loop().getNanos()));
+            sasl.denials());
   }
 
   SecurityImage getImage() {

@@ -27,6 +27,7 @@ final class SaslAuthenticator {
       NodeRuntime runtime,
       EventLoop loop,
       CredentialVerifier verifier,
+      DenialLog denials,
       long timeoutNanos,
       long failureDelayNanos) {}
 
@@ -205,6 +206,8 @@ final class SaslAuthenticator {
   /** The log omits the user name, because it may be a password in the wrong field. */
   private void failExchange(String reason, RequestContext context) {
     shared.runtime.countEvent("security.authentication_failed");
+    shared.denials.logFailedAuthentication(
+        context.getClientHost(), String.valueOf(mechanismName), reason);
     shared.loop.schedule(
         shared.failureDelayNanos,
         () -> {

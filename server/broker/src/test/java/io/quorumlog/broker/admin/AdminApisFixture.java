@@ -17,7 +17,6 @@ import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataLoader;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.NewPartition;
-import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.ByteBufReader;
 import io.quorumlog.protocol.ByteBufWriter;
@@ -173,10 +172,10 @@ final class AdminApisFixture {
                 _ -> maxResponseBytes,
                 "getClientId",
                 _ -> "test",
+                "getClientHost",
+                _ -> "client",
                 "getSession",
                 _ -> (ClientSession) () -> "PLAINTEXT",
-                "getAccess",
-                _ -> Access.UNRESTRICTED,
                 "closeConnection",
                 _ -> completions.add("closed"),
                 "sendResponse",

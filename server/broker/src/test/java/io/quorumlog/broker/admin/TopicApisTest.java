@@ -31,6 +31,28 @@ class TopicApisTest {
   private final AdminApisFixture broker = new AdminApisFixture(Map.of());
 
   @Test
+  void refusesDeletionIfDisabled() {
+    var disabled = new AdminApisFixture(Map.of("delete.topic.enable", "false"));
+    for (int version : disabled.listVersions(ApiKeys.DELETE_TOPICS)) {
+      var request =
+          version < 6
+              ? new DeleteTopicsRequestData().setTopicNames(List.of("orders"))
+              : new DeleteTopicsRequestData()
+                  .setTopics(
+                      List.of(new DeleteTopicsRequestData.DeleteTopicState().setName("orders")));
+      assertThat(
+              disabled
+                  .sendRequest(request, version, DeleteTopicsResponseData.class)
+                  .responses()
+                  .find("orders")
+                  .errorCode())
+          .isEqualTo(
+              (version < 3 ? Errors.INVALID_REQUEST : Errors.TOPIC_DELETION_DISABLED).code());
+    }
+    assertThat(disabled.forwardedRequests).isEmpty();
+  }
+
+  @Test
   void createsTopics() {
     broker.controller =
         _ ->

@@ -9,6 +9,7 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
+import io.quorumlog.protocol.AuditLine;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseTables;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ public final class GroupDeletionApis {
         (groupId, callback) -> {
           deleteGroup(
               groupId,
-              context.getAccess(),
+              context,
               error ->
                   callback.accept(
                       new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code())));
@@ -130,6 +131,7 @@ public final class GroupDeletionApis {
         new GroupRecord.DeleteOffsetsV2(groupId, partitions),
         context.containFailures(
             error -> {
+              new AuditLine("delete_offsets", context).addField("group", groupId).logResult(error);
               if (error == Errors.NONE) {
                 batches
                     .worker()
@@ -192,8 +194,8 @@ public final class GroupDeletionApis {
     return response;
   }
 
-  private void deleteGroup(String groupId, Access access, Consumer<Errors> callback) {
-    if (!access.isAllowedOnGroup(AclOperation.DELETE, groupId)) {
+  private void deleteGroup(String groupId, RequestContext context, Consumer<Errors> callback) {
+    if (!context.getAccess().isAllowedOnGroup(AclOperation.DELETE, groupId)) {
       callback.accept(Errors.GROUP_AUTHORIZATION_FAILED);
       return;
     }
@@ -205,7 +207,12 @@ public final class GroupDeletionApis {
     if (group != null && group.hasMembers()) {
       reportConfirmedRefusal(shard, Errors.NON_EMPTY_GROUP, callback);
     } else {
-      shard.writeRecord(new GroupRecord.DeleteGroup(groupId), callback);
+      shard.writeRecord(
+          new GroupRecord.DeleteGroup(groupId),
+          error -> {
+            new AuditLine("delete_group", context).addField("group", groupId).logResult(error);
+            callback.accept(error);
+          });
     }
   }
 

@@ -52,7 +52,7 @@ class ConfigReportTest {
             "applied  broker.heartbeat.interval.ms=2000: at this interval",
             "ignored  num.io.threads: ",
             "ignored  num.partitions: ",
-            "ignored  delete.topic.enable: ",
+            "applied  delete.topic.enable=true\n",
             "ignored  transaction.state.log.min.isr: transactions are stored with the groups",
             "refused  broker.id: use node.id",
             "refused  controller.quorum.bootstrap.servers: use controller.quorum.voters",
@@ -63,7 +63,7 @@ class ConfigReportTest {
             "refused  max.connections: invalid value 'many'",
             "refused  node.id: missing",
             "refused  cluster.secret.file: missing",
-            "3 applied, 4 ignored, 13 refused");
+            "4 applied, 3 ignored, 13 refused");
   }
 
   @Test

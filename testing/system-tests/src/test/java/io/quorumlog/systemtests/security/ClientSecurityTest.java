@@ -31,6 +31,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TopicDeletionDisabledException;
 import org.apache.kafka.common.errors.UnsupportedSaslMechanismException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,7 +52,13 @@ class ClientSecurityTest {
   static void startCluster() throws Exception {
     secured =
         new SecuredCluster(
-            directory, 1, Map.of("metadata.log.max.entries.between.snapshots", "10"));
+            directory,
+            1,
+            Map.of(
+                "metadata.log.max.entries.between.snapshots",
+                "10",
+                "delete.topic.enable",
+                "false"));
     Map<String, String> adminSettings = new TreeMap<>();
     secured.createAdminConfig().forEach((key, value) -> adminSettings.put(key, value.toString()));
     PropertiesFiles.writeValues(directory.resolve("admin.properties"), adminSettings);
@@ -162,7 +169,18 @@ class ClientSecurityTest {
             node ->
                 assertThat(clusterDirectory.getLogFile(node.id()))
                     .content()
-                    .containsPattern("Denied \\w+ on \\w+ '.+' to User:\\S+ at 127.0.0.1"));
+                    .contains(
+                        "audit: action=authorize principal=User:clerk host=127.0.0.1 operation=WRITE resource_type=TOPIC resource=orders-eu result=denied"));
+  }
+
+  @Test
+  void refusesTopicDeletion() throws Exception {
+    try (Admin admin = Admin.create(secured.createAdminConfig())) {
+      admin.createTopics(List.of(new NewTopic("permanent", 1, (short) 1))).all().get();
+      assertThatThrownBy(() -> admin.deleteTopics(List.of("permanent")).all().get())
+          .hasCauseInstanceOf(TopicDeletionDisabledException.class);
+      assertThat(admin.listTopics().names().get()).contains("permanent");
+    }
   }
 
   @Test
