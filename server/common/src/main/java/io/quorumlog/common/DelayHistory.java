@@ -4,8 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The longest recent delay of one node, from which an observer derives its timeout for that node. A
- * delay is remembered for at least {@link #WINDOW_NANOS} and at most twice as long. All calls must
- * use the same clock.
+ * delay is remembered for at least one window, by default {@link #WINDOW_NANOS}, and at most two.
+ * All calls must use the same clock.
  */
 public final class DelayHistory {
   public static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -13,9 +13,18 @@ public final class DelayHistory {
   /** On an overloaded machine the next delay can be several times the longest one so far. */
   public static final int TIMEOUT_PER_DELAY = 4;
 
+  private final long windowNanos;
   private long windowIndex;
   private long currentMaxNanos;
   private long previousMaxNanos;
+
+  public DelayHistory() {
+    this(WINDOW_NANOS);
+  }
+
+  DelayHistory(long windowNanos) {
+    this.windowNanos = windowNanos;
+  }
 
   /** Records that a message or an operation was {@code delayNanos} late. */
   public void recordDelay(long nowNanos, long delayNanos) {
@@ -29,14 +38,8 @@ public final class DelayHistory {
     return Math.max(currentMaxNanos, previousMaxNanos);
   }
 
-  /** Returns {@link #TIMEOUT_PER_DELAY} times the longest recent delay, within the given bounds. */
-  public long getTimeoutNanos(long nowNanos, long minTimeoutNanos, long maxTimeoutNanos) {
-    return Math.clamp(
-        TIMEOUT_PER_DELAY * getMaxDelayNanos(nowNanos), minTimeoutNanos, maxTimeoutNanos);
-  }
-
   private void advanceWindow(long nowNanos) {
-    long index = nowNanos / WINDOW_NANOS;
+    long index = nowNanos / windowNanos;
     if (index > windowIndex) {
       previousMaxNanos = index == windowIndex + 1 ? currentMaxNanos : 0;
       currentMaxNanos = 0;

@@ -41,6 +41,7 @@ final class HeartbeatSampler {
     this.sender =
         new HeartbeatSender(
             heartbeatLoop,
+            loop,
             settings,
             sampleFactory.apply(delays),
             () -> loop.execute(this::applyView),

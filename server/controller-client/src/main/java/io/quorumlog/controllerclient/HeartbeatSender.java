@@ -12,8 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends heartbeats to the controllers and learns from the answers which one is active. That one
@@ -23,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * main loop supplies a sample in each interval. If it is late, the previous one is repeated.
  */
 final class HeartbeatSender {
+  private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
+
   /** A controller counts as responsive for this many heartbeat intervals after an answer. */
   private static final int RESPONSIVE_INTERVAL_COUNT = 5;
 
@@ -33,6 +38,7 @@ final class HeartbeatSender {
   private static final int STANDBY_INTERVAL_COUNT = 10;
 
   private final EventLoop loop;
+  private final EventLoop mainLoop;
   private final Runnable routeListener;
   private final Consumer<List<Integer>> silenceListener;
   private final long intervalNanos;
@@ -62,12 +68,14 @@ final class HeartbeatSender {
    */
   HeartbeatSender(
       EventLoop loop,
+      EventLoop mainLoop,
       Settings settings,
       HeartbeatSample firstSample,
       Runnable routeListener,
       Consumer<List<Integer>> silenceListener) {
     this.silenceListener = silenceListener;
     this.loop = loop;
+    this.mainLoop = mainLoop;
     this.routeListener = routeListener;
     this.latestSample = firstSample;
     this.intervalNanos = settings.get(SessionSettings.HEARTBEAT_INTERVAL).toNanos();
@@ -183,13 +191,21 @@ final class HeartbeatSender {
 
   private void measureDelays() {
     long nowNanos = loop.getNanos();
+    boolean wasStalled = stalls.isStalled(nowNanos);
     long gapNanos = nowNanos - lastIntervalNanos;
     long pauseNanos = Math.max(0, gapNanos - sampleTimeoutNanos);
     lastIntervalNanos = nowNanos;
     stalls.recordInterval(
         nowNanos,
         Math.max(missedSampleCount * sampleTimeoutNanos, latestSample.syncStallNanos()),
-        pauseNanos);
+        pauseNanos,
+        missedSampleCount > 0 && mainLoop.isRunnable());
+    if (!wasStalled && stalls.isStalled(nowNanos)) {
+      LOG.warn(
+          "Reporting a stall: the main event loop is {} ms late, and a WAL sync has taken {} ms",
+          TimeUnit.NANOSECONDS.toMillis(missedSampleCount * sampleTimeoutNanos),
+          TimeUnit.NANOSECONDS.toMillis(latestSample.syncStallNanos()));
+    }
     HeartbeatSample.Delays delays = latestSample.delays();
     // An early sample does not count, and a pause counts for at most two intervals.
     for (long count = Math.min(2, Math.round((double) gapNanos / intervalNanos));

@@ -1,15 +1,20 @@
 package io.quorumlog.controllerclient;
 
+import io.quorumlog.common.AdaptiveTimeout;
 import io.quorumlog.common.DelayHistory;
 
 /**
  * Decides whether a broker's main event loop or WAL sync has stalled. The timeout grows with the
- * delays that have recently ended, so a disk that is always slow is not taken for one that hangs.
+ * delays that have recently ended, so a disk that is always slow is not taken for one that hangs. A
+ * loop that only waits for a core gets the longest timeout.
  */
 final class StallDetector {
   private final long minTimeoutNanos;
-  private final DelayHistory endedDelays = new DelayHistory();
+  private final AdaptiveTimeout endedDelays = new AdaptiveTimeout();
   private long currentDelayNanos;
+
+  /** The value of {@link #currentDelayNanos} when the late loop was last seen runnable, or 0. */
+  private long runnableDelayNanos;
 
   StallDetector(long minTimeoutNanos) {
     this.minTimeoutNanos = minTimeoutNanos;
@@ -20,17 +25,23 @@ final class StallDetector {
    *
    * @param delayNanos for how long the main event loop or the oldest WAL sync has made no progress
    * @param pauseNanos by how much the heartbeat timer was late, which is a pause of the process
+   * @param isLoopStarved whether the main event loop is late although its thread is runnable
    */
-  void recordInterval(long nowNanos, long delayNanos, long pauseNanos) {
-    endedDelays.recordDelay(
+  void recordInterval(long nowNanos, long delayNanos, long pauseNanos, boolean isLoopStarved) {
+    if (isLoopStarved) {
+      runnableDelayNanos = delayNanos;
+    } else if (delayNanos < currentDelayNanos) {
+      runnableDelayNanos = 0;
+    }
+    endedDelays.recordPause(
         nowNanos, Math.max(pauseNanos, delayNanos < currentDelayNanos ? currentDelayNanos : 0));
     currentDelayNanos = delayNanos;
   }
 
   boolean isStalled(long nowNanos) {
-    return currentDelayNanos
-        >= endedDelays.getTimeoutNanos(
-            nowNanos, minTimeoutNanos, DelayHistory.TIMEOUT_PER_DELAY * minTimeoutNanos);
+    long maxTimeoutNanos = DelayHistory.TIMEOUT_PER_DELAY * minTimeoutNanos;
+    long timeoutNanos = endedDelays.getTimeoutNanos(nowNanos, minTimeoutNanos, maxTimeoutNanos);
+    return currentDelayNanos >= Math.min(runnableDelayNanos + timeoutNanos, maxTimeoutNanos);
   }
 
   /** Returns the longest recent delay, including the current one. */

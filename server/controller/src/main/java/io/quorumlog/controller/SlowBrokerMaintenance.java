@@ -37,7 +37,9 @@ final class SlowBrokerMaintenance {
     this.fullBrokers = new FullBrokerMaintenance(context, pipeline);
     this.detector =
         new SlowBrokerDetector(
-            context.config().slowLatencyNanos(), context.config().livenessTimeouts());
+            context.config().slowLatencyNanos(),
+            context.config().livenessTimeouts(),
+            context.loop().getNanos());
   }
 
   /** Runs until the pipeline closes. A round waits for the previous one to commit. */
@@ -62,7 +64,8 @@ final class SlowBrokerMaintenance {
       }
     }
     SortedSet<Integer> slowBrokerIds =
-        detector.updateSlowBrokers(image.getSlowBrokerIds(), heartbeats, context.loop().getNanos());
+        detector.updateSlowBrokers(
+            image.getBrokers(), image.getSlowBrokerIds(), heartbeats, context.loop().getNanos());
     slowBrokerIds.removeIf(brokerId -> image.getBroker(brokerId) == null);
     List<MetadataRecord> records = new ArrayList<>();
     if (!slowBrokerIds.equals(image.getSlowBrokerIds())) {
@@ -100,7 +103,10 @@ final class SlowBrokerMaintenance {
           heartbeat.brokerId(),
           TimeUnit.NANOSECONDS.toMillis(heartbeat.timing().latencyNanos()));
     } else {
-      LOG.info("Broker {} is no longer slow", heartbeat.brokerId());
+      LOG.info(
+          "Broker {} is no longer slow, or too many others are. It adds {} ms to each write",
+          heartbeat.brokerId(),
+          TimeUnit.NANOSECONDS.toMillis(heartbeat.timing().latencyNanos()));
     }
   }
 }

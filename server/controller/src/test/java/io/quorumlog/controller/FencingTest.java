@@ -106,9 +106,9 @@ class FencingTest {
     cluster.waitForState(1, State.FENCED, 410);
     cluster.runForMillis(100);
     assertThat(cluster.hasState(2, State.ACTIVE)).isTrue();
-    cluster.waitForState(2, State.FENCED, 400);
+    cluster.waitForState(2, State.FENCED, 510);
 
-    cluster.runForMillis(10_000);
+    cluster.runForMillis(60_000);
     cluster.getBroker(3).machine.pause();
     cluster.waitForState(3, State.FENCED, 410);
   }

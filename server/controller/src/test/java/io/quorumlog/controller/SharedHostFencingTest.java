@@ -28,6 +28,23 @@ class SharedHostFencingTest {
   }
 
   @Test
+  void fencesNobodyForFirstPauseOnHostWhoseOtherBrokersHavePaused() {
+    var cluster = new ControlPlane(1, 3, 6, SHARED_HOST);
+    for (int brokerId : new int[] {2, 3}) {
+      cluster.getBroker(brokerId).machine.pause();
+      cluster.runForMillis(240);
+      cluster.getBroker(brokerId).machine.resume();
+    }
+    cluster.runForMillis(12_000);
+
+    cluster.getBroker(1).machine.pause();
+    cluster.runForMillis(800);
+    assertThat(cluster.getFencingCount()).isZero();
+
+    cluster.waitForState(1, State.FENCED, 250);
+  }
+
+  @Test
   void fencesSilentBrokerOnOverloadedHostWithinMaximumTimeout() {
     var cluster = new ControlPlane(1, 3, 20, SHARED_HOST);
     stallMainLoops(cluster, 19);

@@ -117,7 +117,7 @@ final class FailureDetector {
             clock.hasElapsed(lastMinorityAliveNanos, timeouts.maxSessionNanos()),
             clock.hasElapsed(lastNoneAliveNanos, timeouts.maxSessionNanos()));
     Map<Integer, List<Observation>> peerObservations = collectPeerObservations();
-    var hostTimeouts = new HostTimeouts(table, timeouts.maxSessionNanos(), image.getBrokers());
+    var hostTimeouts = new HostTimeouts(table, timeouts, image.getBrokers());
     List<Suspect> suspects = new ArrayList<>();
     Set<String> silentRacks = new HashSet<>();
     for (BrokerRegistration broker : unfencedBrokers) {

@@ -1,6 +1,6 @@
 package io.quorumlog.controller.liveness;
 
-import io.quorumlog.common.DelayHistory;
+import io.quorumlog.common.AdaptiveTimeout;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.Observation.Status;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The latest heartbeat and the recent delays of each broker process, by incarnation id. */
 final class HeartbeatTable {
   private static final class Entry {
-    final DelayHistory delays = new DelayHistory();
+    final AdaptiveTimeout timeout = new AdaptiveTimeout();
     int connectionCount;
     long disconnectNanos = PauseAwareClock.NEVER;
 
@@ -81,13 +81,13 @@ final class HeartbeatTable {
     long gapNanos = nowNanos - entry.directArrivalNanos;
     // A longer gap, or one between two connections, was an outage and predicts no delay.
     if (previous != null && gapNanos < timeouts.maxSessionNanos()) {
-      entry.delays.recordDelay(nowNanos, gapNanos - previous.timing().intervalNanos());
+      entry.timeout.recordPause(nowNanos, gapNanos - previous.timing().intervalNanos());
     }
     // A broker raises its rate to a standby when the active controller fails. The standby has seen
     // a tenth of its delays until then, and the failover adds to them, so it assumes a long one.
     if (previous != null
         && previous.timing().intervalNanos() > heartbeat.timing().intervalNanos()) {
-      entry.delays.recordDelay(nowNanos, timeouts.sessionNanos());
+      entry.timeout.recordDelay(nowNanos, timeouts.sessionNanos());
     }
     entry.directArrivalNanos = nowNanos;
     entry.dueNanos = nowNanos + heartbeat.timing().intervalNanos();
@@ -169,7 +169,7 @@ final class HeartbeatTable {
     }
     return entry.heartbeat.timing().registeredNanos() < timeouts.maxSessionNanos()
         ? timeouts.maxSessionNanos()
-        : entry.delays.getTimeoutNanos(
+        : entry.timeout.getTimeoutNanos(
             clock.getNanos(), timeouts.sessionNanos(), timeouts.maxSessionNanos());
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.liveness;
 
+import io.quorumlog.common.AdaptiveTimeout;
 import io.quorumlog.common.DelayHistory;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -12,24 +13,25 @@ import java.util.Map;
 import java.util.UUID;
 
 /**
- * The minimum session timeout on each host that runs many brokers, for one evaluation.
+ * The minimum session timeout on each host, for one evaluation.
  *
- * <p>A metadata change makes all brokers of such a host compete for its cores at once. A broker's
- * own heartbeats do not predict its first long pause, and each false fencing adds the work that
- * causes the next. The work delays of the host's brokers rise before any of them falls silent.
+ * <p>The brokers of a host share its cores, so their pauses predict each other's first one. Where
+ * they are many, a metadata change makes all of them compete at once, and each false fencing adds
+ * the work that causes the next. Their work delays then rise before any of them falls silent.
  */
 final class HostTimeouts {
-  /** On a host with fewer brokers, each keeps the timeout that its own heartbeats give it. */
-  private static final int MIN_BROKER_COUNT = 16;
+  /** From this many brokers on a host, their work delays count, up to the maximum timeout. */
+  private static final int CROWDED_BROKER_COUNT = 16;
 
   private final HeartbeatTable table;
-  private final long maxSessionNanos;
+  private final LivenessTimeouts timeouts;
   private final Collection<BrokerRegistration> brokers;
   private final Map<String, Long> timeoutNanosByHost = new HashMap<>();
 
-  HostTimeouts(HeartbeatTable table, long maxSessionNanos, Collection<BrokerRegistration> brokers) {
+  HostTimeouts(
+      HeartbeatTable table, LivenessTimeouts timeouts, Collection<BrokerRegistration> brokers) {
     this.table = table;
-    this.maxSessionNanos = maxSessionNanos;
+    this.timeouts = timeouts;
     this.brokers = brokers;
   }
 
@@ -44,22 +46,28 @@ final class HostTimeouts {
   }
 
   private long computeTimeoutNanos(String host) {
-    List<Long> timeoutsNanos = new ArrayList<>();
+    List<Long> pauseTimeoutsNanos = new ArrayList<>();
+    List<Long> workTimeoutsNanos = new ArrayList<>();
     for (BrokerRegistration broker : brokers) {
       UUID incarnationId = broker.incarnationId();
       Heartbeat heartbeat = table.getHeartbeat(incarnationId);
       if (heartbeat != null
           && broker.internalEndpoint().host().equals(host)
-          && table.getOverdueNanos(incarnationId) < maxSessionNanos) {
-        timeoutsNanos.add(
+          && table.getOverdueNanos(incarnationId) < timeouts.maxSessionNanos()) {
+        long ownNanos = table.getSessionTimeoutNanos(incarnationId);
+        pauseTimeoutsNanos.add(
+            Math.min(ownNanos, AdaptiveTimeout.STARVED_TIMEOUT_FACTOR * timeouts.sessionNanos()));
+        workTimeoutsNanos.add(
             Math.clamp(
                 DelayHistory.TIMEOUT_PER_DELAY * heartbeat.timing().workDelayNanos(),
-                table.getSessionTimeoutNanos(incarnationId),
-                maxSessionNanos));
+                ownNanos,
+                timeouts.maxSessionNanos()));
       }
     }
+    int brokerCount = pauseTimeoutsNanos.size();
+    List<Long> timeoutsNanos =
+        brokerCount < CROWDED_BROKER_COUNT ? pauseTimeoutsNanos : workTimeoutsNanos;
     Collections.sort(timeoutsNanos);
-    int brokerCount = timeoutsNanos.size();
-    return brokerCount < MIN_BROKER_COUNT ? 0 : timeoutsNanos.get(3 * brokerCount / 4);
+    return brokerCount == 0 ? 0 : timeoutsNanos.get(3 * brokerCount / 4);
   }
 }

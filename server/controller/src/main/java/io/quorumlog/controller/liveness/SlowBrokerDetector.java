@@ -1,39 +1,48 @@
 package io.quorumlog.controller.liveness;
 
 import io.quorumlog.common.DelayHistory;
+import io.quorumlog.controller.liveness.SlowMachineBudget.Verdict;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.controllerclient.message.PeerObservation;
+import io.quorumlog.metadata.BrokerRegistration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Decides which live brokers are slow, from the latencies in their heartbeats. It does no I/O, and
  * serves one leadership. docs/failure-detection.md states the same rule for operators.
  */
 public final class SlowBrokerDetector {
+  /** A slow broker recovers once it has spent this much more time within the limits than not. */
+  private static final long RECOVERY_NANOS = DelayHistory.WINDOW_NANOS;
+
   /**
-   * The recovery time starts at {@link DelayHistory#WINDOW_NANOS}, and quadruples up to this each
-   * time that a broker becomes slow again within this.
+   * A broker that has recently recovered needs this many times its previous onset time, so one
+   * whose latency comes and goes ends up in its ISRs.
    */
-  private static final long MAX_RECOVERY_NANOS = TimeUnit.MINUTES.toNanos(5);
+  private static final int ONSET_GROWTH_FACTOR = 4;
+
+  /**
+   * A broker's start leaves every {@link DelayHistory} in this time, and a new active controller
+   * learns whether slowness is widespread.
+   */
+  private static final long WARMUP_NANOS = 2 * DelayHistory.WINDOW_NANOS;
 
   private static final class History {
     final DelayHistory latencies = new DelayHistory();
 
-    /** The last time at which the latency agreed with the broker's state. */
-    long lastConfirmedNanos;
+    /** For how long the latency has contradicted the broker's state. */
+    long evidenceNanos;
 
-    long recoveryNanos = DelayHistory.WINDOW_NANOS;
+    /** The onset time that applies until {@link #repetitionEndNanos}. */
+    long repeatedOnsetNanos;
 
-    /** Until when becoming slow counts as a repetition. */
     long repetitionEndNanos = Long.MIN_VALUE;
 
     long walPosition;
@@ -41,18 +50,19 @@ public final class SlowBrokerDetector {
 
     /** Until when the broker counts as one that syncs writes. */
     long writeEndNanos = Long.MIN_VALUE;
-
-    History(long nowNanos) {
-      this.lastConfirmedNanos = nowNanos;
-    }
   }
 
   private final long minLatencyNanos;
   private final long onsetNanos;
   private final Map<Integer, History> histories = new HashMap<>();
+  private final SlowMachineBudget budget = new SlowMachineBudget();
+  private final long startNanos;
+  private long lastUpdateNanos;
 
   /** No broker with less than {@code minLatencyNanos} is slow, and with 0 none is. */
-  public SlowBrokerDetector(long minLatencyNanos, LivenessTimeouts timeouts) {
+  public SlowBrokerDetector(long minLatencyNanos, LivenessTimeouts timeouts, long nowNanos) {
+    this.startNanos = nowNanos;
+    this.lastUpdateNanos = nowNanos;
     // A broker that stops is fenced before it can become slow.
     this.onsetNanos = 2 * timeouts.sessionNanos();
     this.minLatencyNanos = minLatencyNanos == 0 ? Long.MAX_VALUE : minLatencyNanos;
@@ -64,49 +74,69 @@ public final class SlowBrokerDetector {
    * @param heartbeats those of the unfenced brokers, by broker id. The others keep their state.
    */
   public SortedSet<Integer> updateSlowBrokers(
-      Set<Integer> slowBrokerIds, Map<Integer, Heartbeat> heartbeats, long nowNanos) {
+      Collection<BrokerRegistration> brokers,
+      Set<Integer> slowBrokerIds,
+      Map<Integer, Heartbeat> heartbeats,
+      long nowNanos) {
     SortedSet<Integer> updatedIds = new TreeSet<>(slowBrokerIds);
     Set<Integer> candidateIds = new TreeSet<>();
-    int exceedingCount = 0;
+    Set<Integer> exceedingIds = new TreeSet<>();
     Map<Integer, Long> referenceLatencies = collectReferenceLatencies(heartbeats, nowNanos);
     long fleetLatencyNanos = selectRank(referenceLatencies.values(), heartbeats.size() / 2);
-    histories.forEach(
-        (brokerId, history) -> {
-          if (!heartbeats.containsKey(brokerId)) {
-            history.lastConfirmedNanos = nowNanos;
-          }
-        });
+    // A long round has observed no more than a short one.
+    long elapsedNanos = Math.min(nowNanos - lastUpdateNanos, onsetNanos / 2);
+    lastUpdateNanos = nowNanos;
     for (Heartbeat heartbeat : heartbeats.values()) {
-      History history = Objects.requireNonNull(histories.get(heartbeat.brokerId()));
-      boolean isSlow = slowBrokerIds.contains(heartbeat.brokerId());
+      int brokerId = heartbeat.brokerId();
+      History history = getHistory(brokerId);
+      boolean isSlow = slowBrokerIds.contains(brokerId);
       boolean exceedsLimit =
           exceedsLimit(heartbeat, fleetLatencyNanos, referenceLatencies, nowNanos);
-      exceedingCount += isSlow || exceedsLimit ? 1 : 0;
-      if (exceedsLimit == isSlow) {
-        history.lastConfirmedNanos = nowNanos;
-      } else if (!isSlow
-          && nowNanos - history.lastConfirmedNanos >= onsetNanos
-          && isWarm(heartbeat)) {
-        candidateIds.add(heartbeat.brokerId());
-      } else if (isSlow && nowNanos - history.lastConfirmedNanos >= history.recoveryNanos) {
-        updatedIds.remove(heartbeat.brokerId());
-        history.lastConfirmedNanos = nowNanos;
-        history.repetitionEndNanos = nowNanos + MAX_RECOVERY_NANOS;
+      if (isSlow) {
+        history.evidenceNanos =
+            Math.max(0, history.evidenceNanos + (exceedsLimit ? -elapsedNanos : elapsedNanos));
+        if (history.evidenceNanos >= RECOVERY_NANOS) {
+          updatedIds.remove(brokerId);
+          recordRecovery(history, nowNanos);
+        }
+      } else {
+        history.evidenceNanos = exceedsLimit ? history.evidenceNanos + elapsedNanos : 0;
+        if (history.evidenceNanos > getOnsetNanos(history, nowNanos) && isWarm(heartbeat)) {
+          candidateIds.add(brokerId);
+        }
+      }
+      if (isSlow || exceedsLimit) {
+        exceedingIds.add(brokerId);
       }
     }
-    // The other brokers could not take over the work of more than a third.
-    if (3 * exceedingCount <= heartbeats.size()) {
+    Set<Integer> outlierIds = new TreeSet<>(updatedIds);
+    outlierIds.retainAll(heartbeats.keySet());
+    outlierIds.addAll(candidateIds);
+    Verdict verdict = budget.assessOutliers(brokers, outlierIds, exceedingIds, nowNanos);
+    if (verdict == Verdict.RELEASE_SLOW_BROKERS) {
+      updatedIds.forEach(brokerId -> recordRecovery(getHistory(brokerId), nowNanos));
+      updatedIds.clear();
+    } else if (verdict == Verdict.ADD_SLOW_BROKERS && nowNanos - startNanos >= WARMUP_NANOS) {
       for (int brokerId : candidateIds) {
-        History history = Objects.requireNonNull(histories.get(brokerId));
-        history.lastConfirmedNanos = nowNanos;
-        history.recoveryNanos =
-            nowNanos < history.repetitionEndNanos
-                ? Math.min(4 * history.recoveryNanos, MAX_RECOVERY_NANOS)
-                : DelayHistory.WINDOW_NANOS;
+        getHistory(brokerId).evidenceNanos = 0;
         updatedIds.add(brokerId);
       }
     }
     return updatedIds;
+  }
+
+  private History getHistory(int brokerId) {
+    return histories.computeIfAbsent(brokerId, _ -> new History());
+  }
+
+  private long getOnsetNanos(History history, long nowNanos) {
+    return nowNanos < history.repetitionEndNanos ? history.repeatedOnsetNanos : onsetNanos;
+  }
+
+  private void recordRecovery(History history, long nowNanos) {
+    history.evidenceNanos = 0;
+    history.repeatedOnsetNanos = ONSET_GROWTH_FACTOR * getOnsetNanos(history, nowNanos);
+    history.repetitionEndNanos = nowNanos + SlowMachineBudget.MEMORY_NANOS;
   }
 
   /**
@@ -119,7 +149,7 @@ public final class SlowBrokerDetector {
     heartbeats.forEach(
         (brokerId, heartbeat) -> {
           long latencyNanos = heartbeat.timing().latencyNanos();
-          History history = histories.computeIfAbsent(brokerId, _ -> new History(nowNanos));
+          History history = getHistory(brokerId);
           if (heartbeat.walPosition() != history.walPosition) {
             history.walPosition = heartbeat.walPosition();
             history.writeEndNanos = nowNanos + DelayHistory.WINDOW_NANOS;
@@ -133,9 +163,8 @@ public final class SlowBrokerDetector {
     return latencies;
   }
 
-  /** Returns whether the delays of the broker's start have left every {@link DelayHistory}. */
   private static boolean isWarm(Heartbeat heartbeat) {
-    return heartbeat.timing().registeredNanos() >= 2 * DelayHistory.WINDOW_NANOS;
+    return heartbeat.timing().registeredNanos() >= WARMUP_NANOS;
   }
 
   /** Idle brokers measure no syncs, so the broker is also compared with its peers that write. */
@@ -154,7 +183,7 @@ public final class SlowBrokerDetector {
       if (peerNanos == null) {
         continue;
       }
-      History history = Objects.requireNonNull(histories.get(peer.brokerId()));
+      History history = getHistory(peer.brokerId());
       if (nowNanos < history.writeEndNanos) {
         peerLatenciesNanos.add(Math.max(peerNanos, history.writeLatencyNanos));
       } else if (peerNanos >= minLatencyNanos) {

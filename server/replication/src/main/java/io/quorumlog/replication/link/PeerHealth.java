@@ -1,5 +1,6 @@
 package io.quorumlog.replication.link;
 
+import io.quorumlog.common.AdaptiveTimeout;
 import io.quorumlog.common.DelayHistory;
 import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.PeerObservation;
@@ -36,7 +37,7 @@ public final class PeerHealth {
   private final Peer peer;
 
   /** How long the peer has recently taken to make progress on the frames that it was sent. */
-  private final DelayHistory delays = new DelayHistory();
+  private final AdaptiveTimeout delays = new AdaptiveTimeout();
 
   /** When the peer's silence began. It is in the future while no frame is due. */
   private long silenceStartNanos;
@@ -46,6 +47,7 @@ public final class PeerHealth {
   private long lastProgressNanos;
   private State state = State.RESPONSIVE;
   private boolean isLost;
+  private boolean isFallingBehind;
 
   /** When the peer last reported a reachable controller quorum, unless it has denied it since. */
   private long quorumReportNanos = PauseAwareClock.NEVER;
@@ -75,6 +77,11 @@ public final class PeerHealth {
     return isLost;
   }
 
+  /** Returns whether the peer is slow, and its backlog is more than its latency explains. */
+  public boolean isFallingBehind() {
+    return isFallingBehind;
+  }
+
   /** Returns whether the peer has a link, on which no frame is overdue. */
   public boolean isReachable() {
     return peer.getLink() != null && !isFrameOverdue();
@@ -100,10 +107,10 @@ public final class PeerHealth {
     if (link == null) {
       return minNanos;
     }
-    long delayNanos =
-        Math.max(delays.getMaxDelayNanos(clock.getNanos()), peers.getMedianDelayNanos());
     long timeoutNanos =
-        Math.max(minNanos, DelayHistory.TIMEOUT_PER_DELAY * delayNanos)
+        Math.max(
+                delays.getTimeoutNanos(clock.getNanos(), minNanos, Long.MAX_VALUE),
+                DelayHistory.TIMEOUT_PER_DELAY * peers.getMedianDelayNanos())
             + link.getUnackedBytes() * TIMEOUT_NANOS_PER_BYTE;
     return Math.min(timeoutNanos, Math.max(minNanos, peers.getMaxLagNanos()));
   }
@@ -154,7 +161,10 @@ public final class PeerHealth {
   }
 
   void recordFrame() {
-    recordDelay(getSilenceNanos() - config.getKeepAliveIntervalNanos());
+    long pauseNanos = getSilenceNanos() - config.getKeepAliveIntervalNanos();
+    if (pauseNanos > config.stallTimeoutNanos() / DelayHistory.TIMEOUT_PER_DELAY) {
+      delays.recordPause(clock.getNanos(), Math.min(pauseNanos, getStallTimeoutNanos()));
+    }
     // On an idle link, silence starts when the peer's next, slower keep-alive is due. This end
     // expects that well before the peer slows down.
     long creditNanos =
@@ -177,10 +187,14 @@ public final class PeerHealth {
     quorumReportNanos = isQuorumReachable ? clock.getNanos() : PauseAwareClock.NEVER;
   }
 
-  /** Applies the timeouts, and returns whether the state or {@link #isLost} has changed. */
+  /**
+   * Applies the timeouts, and returns whether the state, {@link #isLost} or {@link
+   * #isFallingBehind} has changed.
+   */
   boolean updateState() {
     State previousState = state;
     boolean wasLost = isLost;
+    boolean wasFallingBehind = isFallingBehind;
     state = computeState();
     if (state != previousState) {
       LOG.info(
@@ -195,7 +209,10 @@ public final class PeerHealth {
       lastProgressNanos = clock.getNanos();
     }
     isLost = clock.hasElapsed(lastProgressNanos, config.maxLagNanos());
-    return state != previousState || isLost != wasLost;
+    PeerLink link = peer.getLink();
+    isFallingBehind =
+        link != null && peer.isSlow() && link.getPushStream().hasBacklog(getSetupTimeoutNanos());
+    return state != previousState || isLost != wasLost || isFallingBehind != wasFallingBehind;
   }
 
   private State computeState() {

@@ -132,6 +132,14 @@ public final class PushStream {
         || environment.clock().hasElapsed(windowFullSinceNanos, maxLagNanos);
   }
 
+  /** Returns whether a whole window, or a frame older than {@code ageNanos}, is unacknowledged. */
+  boolean hasBacklog(long ageNanos) {
+    SentFrame oldest = unackedFrames.peek();
+    return oldest != null
+        && (unackedBytes >= environment.config().windowBytes()
+            || environment.clock().hasElapsed(oldest.sendNanos, ageNanos));
+  }
+
   /** Returns 0 if the peer has acknowledged everything. */
   long getNanosWithoutProgress() {
     return unackedFrames.isEmpty() ? 0 : environment.clock().getNanos() - lastProgressNanos;

@@ -31,9 +31,9 @@ final class FollowerProgress implements Follower, PeerReplica {
   /**
    * Whether the high watermark waits for this follower although it is outside the ISR. Otherwise a
    * follower that always acknowledges last would never reach the high watermark of a busy
-   * partition.
+   * partition, and a slow one could fall too far behind to replace a failed member.
    */
-  private boolean joining;
+  private boolean isAwaited;
 
   /** Whether the follower cannot replicate this partition, even if its link is healthy. */
   private boolean faulty;
@@ -123,7 +123,7 @@ final class FollowerProgress implements Follower, PeerReplica {
 
   void applyReplicaBit(int newReplicaBit) {
     replicaBit = newReplicaBit;
-    joining = false;
+    isAwaited = false;
   }
 
   boolean isInMaximalIsr() {
@@ -131,7 +131,7 @@ final class FollowerProgress implements Follower, PeerReplica {
   }
 
   boolean holdsHighWatermark() {
-    return joining || isElectable();
+    return isAwaited || isElectable();
   }
 
   /** Returns whether a controller could make the follower the next leader. */
@@ -347,7 +347,7 @@ final class FollowerProgress implements Follower, PeerReplica {
       requestIsrReview();
     }
     if (!isInMaximalIsr() && !leader.isDeposed() && isCandidate()) {
-      updateJoining();
+      updateAwaited();
       if (leader.getIsr().isBelowMinimum()) {
         services.proposer().requestUrgentReview(leader);
       } else {
@@ -361,14 +361,14 @@ final class FollowerProgress implements Follower, PeerReplica {
    * needlessly.
    */
   void handleCatchUpStart() {
-    joining = false;
+    isAwaited = false;
     peer.watchFollower(this);
     requestIsrReview();
   }
 
   @Override
   public void reviewMembership() {
-    updateJoining();
+    updateAwaited();
     if (session != null && !isInMaximalIsr() && !leader.isDamaged()) {
       session.startRepairIfRequested();
     }
@@ -438,8 +438,8 @@ final class FollowerProgress implements Follower, PeerReplica {
     }
     syncedOffset = LeaderState.NOT_SYNCED;
     syncedStartOffset = LeaderState.NOT_SYNCED;
-    if (joining) {
-      joining = false;
+    if (isAwaited) {
+      isAwaited = false;
       requestIsrReview();
     }
   }
@@ -449,12 +449,14 @@ final class FollowerProgress implements Follower, PeerReplica {
     peer.removeFollower(this);
   }
 
-  private void updateJoining() {
-    joining =
+  private void updateAwaited() {
+    isAwaited =
         !isInMaximalIsr()
-            && isCandidate()
             && session != null
-            && session.getSentOffset() >= leader.getLog().getHighWatermark();
+            && isHealthy()
+            && (isSlowAndSpare()
+                ? peer.getHealth().isFallingBehind()
+                : session.getSentOffset() >= leader.getLog().getHighWatermark());
   }
 
   /** A reassignment ends only once the replicas that it adds are in the ISR. */
@@ -484,10 +486,13 @@ final class FollowerProgress implements Follower, PeerReplica {
   }
 
   private boolean isCandidate() {
+    return isHealthy() && !isSlowAndSpare();
+  }
+
+  private boolean isHealthy() {
     return isLive()
         && syncedOffset != LeaderState.NOT_SYNCED
         && !isLagging()
-        && !isSlowAndSpare()
         && peer.isEligibleForIsr()
         && (!peer.isUnderObservation() || leader.getIsr().isBelowMinimum());
   }

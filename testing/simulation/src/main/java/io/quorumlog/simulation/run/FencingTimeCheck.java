@@ -1,6 +1,6 @@
 package io.quorumlog.simulation.run;
 
-import io.quorumlog.common.DelayHistory;
+import io.quorumlog.common.AdaptiveTimeout;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.Simulator;
 import io.quorumlog.simulation.ClusterNode;
@@ -27,7 +27,8 @@ final class FencingTimeCheck {
   private static final Duration MAX_FENCING_TIME = Duration.ofMillis(650);
 
   /** The delays that earlier faults caused are forgotten after this time. */
-  private static final Duration PREPARATION_TIME = Duration.ofNanos(2 * DelayHistory.WINDOW_NANOS);
+  private static final Duration PREPARATION_TIME =
+      Duration.ofNanos(2 * AdaptiveTimeout.PAUSE_WINDOW_NANOS);
 
   /** Gives a late broker a session timeout of up to 1 s, and gets it fenced at no time. */
   private static final Duration PAUSE_DURATION = Duration.ofMillis(250);

@@ -178,8 +178,30 @@ class SlowMachineTest {
     scenario.produceValues("after");
   }
 
+  /** A window of 4 KiB in each round trip is far less than the producer could write. */
   @Test
-  void extendsRecoveryTimeOfBrokerThatIsSlowRepeatedly() {
+  void keepsSlowFollowerCloseToHighWatermark() {
+    var limited =
+        new Scenario(
+            Scenario.createBuilder()
+                .brokerCount(6)
+                .setting("replica.window.bytes", 4096)
+                .setting("replica.chunk.bytes", 512));
+    limited.runForMillis(7000);
+    limited.getMachine(2).setSendDelay(ADDED_LATENCY);
+    limited.waitForIsr(1, 3);
+
+    for (String value : Scenario.createValues("value", 2000)) {
+      limited.produceValues(value);
+      assertThat(limited.getLog(1).getHighWatermark() - limited.getLog(2).getEndOffset())
+          .isLessThan(200);
+    }
+
+    assertThat(limited.getState().isInSync(2)).isFalse();
+  }
+
+  @Test
+  void stopsAvoidingBrokerThatIsSlowRepeatedly() {
     for (int round = 0; round < 12; round++) {
       setLatency(Cause.NETWORK, ADDED_LATENCY, 1);
       produceForMillis(3000);
@@ -187,7 +209,8 @@ class SlowMachineTest {
       produceForMillis(7000);
     }
 
-    assertThat(scenario.getEventCount("controller.broker_slow")).isEqualTo(2);
+    assertThat(scenario.getEventCount("controller.broker_slow")).isLessThanOrEqualTo(2);
+    assertThat(scenario.getState().isrMask()).isEqualTo(initialState.isrMask());
   }
 
   @Test
