@@ -23,7 +23,7 @@ final class RewritePolicy {
     BLOCKS_COMPACTION
   }
 
-  private static final int MAX_INPUT_COUNT = 16;
+  static final int MAX_INPUT_COUNT = 16;
 
   /**
    * Below this share of the store, dead bytes wait, because most of their segments expire whole.

@@ -9,6 +9,7 @@ import io.quorumlog.storage.file.OpenFiles;
 import io.quorumlog.storage.file.UncachedReader;
 import io.quorumlog.storage.producer.ProducerFile;
 import io.quorumlog.storage.producer.ProducerFileSet;
+import io.quorumlog.storage.segment.PageCache;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentReader;
 import io.quorumlog.storage.state.Extent;
@@ -63,7 +64,13 @@ public final class SegmentCleaner {
   /** Bounds the time for which a checkpoint waits behind a step. */
   private static final int MAX_STEP_BYTES = 4 << 20;
 
-  private static final int PAGE_CACHE_BYTES = 1 << 20;
+  private static final int PAGE_CACHE_BYTES = 3 << 20;
+
+  /**
+   * A rewrite reads each input at three positions: among its sparse partitions, among the others,
+   * and in its index. A device read costs as much CPU time as copying 16 pages.
+   */
+  private static final int CACHED_MISS_COUNT = 3 * RewritePolicy.MAX_INPUT_COUNT;
 
   /**
    * A small log has at most this fraction of {@code log.segment.bytes}, and a large one more than
@@ -126,7 +133,9 @@ public final class SegmentCleaner {
             segmentSet,
             producerFiles,
             new SegmentUsage(state, segmentSet),
-            new SegmentReader(OpenFiles.createUncached(disk), PAGE_CACHE_BYTES));
+            new SegmentReader(
+                OpenFiles.createUncached(disk),
+                new PageCache(PAGE_CACHE_BYTES, CACHED_MISS_COUNT)));
     this.policy = new RewritePolicy(settings, context.usage());
     this.minFreeBytes = settings.get(StorageSettings.MIN_FREE_BYTES);
     this.segmentBytes = settings.get(StorageSettings.SEGMENT_BYTES);

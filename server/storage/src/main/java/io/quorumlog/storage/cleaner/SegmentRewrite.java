@@ -110,8 +110,14 @@ final class SegmentRewrite implements CleanerJob {
     ByteBuffer bytes;
     boolean isDamaged = false;
     try {
+      // Reading ahead of a partition's last block would only cost a search in the index.
+      int readAheadBytes = block.isLast() ? block.sizeBytes() : Integer.MAX_VALUE;
       bytes =
-          context.reader().readBlock(input.segment(), block, Integer.MAX_VALUE).nioBuffer().slice();
+          context
+              .reader()
+              .readTransientBlock(input.segment(), block, readAheadBytes)
+              .nioBuffer()
+              .slice();
     } catch (DamagedDataException e) {
       if (context.usage().retainUnreadableBlock(context.reader(), input.segment(), block, e)) {
         return false;

@@ -48,9 +48,14 @@ public final class PageCache {
       Stream.generate(Object::new).limit(LOAD_LOCK_COUNT).toList();
 
   public PageCache(long maxBytes) {
+    this(maxBytes, MIN_CACHED_MISS_COUNT);
+  }
+
+  /** Limits the read-ahead so that {@code maxBytes} hold that of {@code cachedMissCount} misses. */
+  public PageCache(long maxBytes, int cachedMissCount) {
     this.maxPageCount = Math.max(1, maxBytes / PAGE_BYTES);
     this.readAheadBytes =
-        PAGE_BYTES * Math.clamp(maxPageCount / MIN_CACHED_MISS_COUNT, 1, MAX_READ_AHEAD_PAGE_COUNT);
+        PAGE_BYTES * Math.clamp(maxPageCount / cachedMissCount, 1, MAX_READ_AHEAD_PAGE_COUNT);
   }
 
   /** Fills {@code target} with unverified bytes from {@code fileOffset}. */

@@ -184,7 +184,7 @@ public final class SegmentReader implements Closeable {
   }
 
   /** Like {@link #readBlock}, but the result is valid only until the next call. */
-  ByteBuf readTransientBlock(Segment segment, SegmentBlock block, int readAheadBytes)
+  public ByteBuf readTransientBlock(Segment segment, SegmentBlock block, int readAheadBytes)
       throws IOException {
     return checkBatches(segment, block, readBytes(segment, block, readAheadBytes, true));
   }

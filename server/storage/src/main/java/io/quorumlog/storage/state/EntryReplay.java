@@ -31,7 +31,17 @@ public final class EntryReplay implements AutoCloseable {
   private static final int MAX_QUEUED_BYTES = 2 << 20;
 
   /** A log, and the indexes of its batches in {@link #queuedBatches}. */
-  private record LogQueue(LogState log, IntArrayList batchIndexes) {}
+  private static final class LogQueue {
+    final LogState log;
+    final IntArrayList batchIndexes = new IntArrayList();
+
+    /** The highest value of the entries since the queue was last drained, or 0. */
+    long highWatermark;
+
+    LogQueue(LogState log) {
+      this.log = log;
+    }
+  }
 
   private final StoreState state;
   private final long nowMillis;
@@ -63,6 +73,11 @@ public final class EntryReplay implements AutoCloseable {
     }
     if (type == WalEntry.Type.BATCH) {
       queueBatch(getQueue(partitionId), entries, entryIndex, position);
+    } else if (type == WalEntry.Type.HIGH_WATERMARK) {
+      // Most batches of a sparse log are followed by one, so it must not drain the queue.
+      LogQueue queue = getQueue(partitionId);
+      queue.highWatermark =
+          Math.max(queue.highWatermark, entries.getLong(entryIndex + WalEntry.VALUE));
     } else if (type == WalEntry.Type.DELETE) {
       queuesByPartition.remove(partitionId);
       state.logs.remove(partitionId);
@@ -73,32 +88,26 @@ public final class EntryReplay implements AutoCloseable {
     } else {
       LogQueue queue = getQueue(partitionId);
       drainQueue(queue);
-      queue.log().applyEntry(type, entries.getLong(entryIndex + WalEntry.VALUE));
+      queue.log.applyEntry(type, entries.getLong(entryIndex + WalEntry.VALUE));
       int payloadIndex = entryIndex + WalEntry.HEADER_BYTES;
       int payloadBytes = entries.getInt(entryIndex + WalEntry.PAYLOAD_SIZE);
       if (type == WalEntry.Type.BLOCK) {
-        queue
-            .log()
-            .applyBlock(
-                entries,
-                payloadIndex,
-                position + WalEntry.HEADER_BYTES,
-                payloadBytes,
-                entries.getLong(entryIndex + WalEntry.VALUE));
+        queue.log.applyBlock(
+            entries,
+            payloadIndex,
+            position + WalEntry.HEADER_BYTES,
+            payloadBytes,
+            entries.getLong(entryIndex + WalEntry.VALUE));
       } else if (type == WalEntry.Type.SNAPSHOT_CHUNK) {
-        queue
-            .log()
-            .applySnapshotChunk(
-                SnapshotChunk.CODEC.decodeFully(entries.slice(payloadIndex, payloadBytes)),
-                nowMillis);
+        queue.log.applySnapshotChunk(
+            SnapshotChunk.CODEC.decodeFully(entries.slice(payloadIndex, payloadBytes)), nowMillis);
       } else if (type == WalEntry.Type.UNREADABLE_OFFSETS
           || type == WalEntry.Type.REPAIRED_OFFSETS) {
         long startOffset = entries.getLong(entryIndex + WalEntry.VALUE);
-        queue
-            .log()
-            .applyRangeEntry(type, new OffsetRange(startOffset, entries.getLong(payloadIndex)));
+        queue.log.applyRangeEntry(
+            type, new OffsetRange(startOffset, entries.getLong(payloadIndex)));
       } else if (type == WalEntry.Type.DELETED_BATCH && payloadBytes == BatchHeader.SIZE_BYTES) {
-        queue.log().applyDeletedBatch(entries, payloadIndex, nowMillis);
+        queue.log.applyDeletedBatch(entries, payloadIndex, nowMillis);
       }
     }
   }
@@ -121,7 +130,7 @@ public final class EntryReplay implements AutoCloseable {
     LogQueue queue = queuesByPartition.get(partitionId);
     if (queue == null) {
       LogState log = state.logs.computeIfAbsent(partitionId, _ -> new LogState());
-      queue = new LogQueue(log, new IntArrayList());
+      queue = new LogQueue(log);
       queuesByPartition.put(partitionId, queue);
     }
     return queue;
@@ -138,18 +147,20 @@ public final class EntryReplay implements AutoCloseable {
     }
     if (MarkerBatch.isMarker(entries, batchIndex)) {
       drainQueue(queue);
-      queue.log().applyEntry(WalEntry.Type.BATCH, entries.getLong(entryIndex + WalEntry.VALUE));
-      queue.log().applyBatch(entries, batchIndex, position + WalEntry.HEADER_BYTES, nowMillis);
+      queue.log.applyEntry(WalEntry.Type.BATCH, entries.getLong(entryIndex + WalEntry.VALUE));
+      queue.log.applyBatch(entries, batchIndex, position + WalEntry.HEADER_BYTES, nowMillis);
       return;
     }
     if (queuedBatches.writerIndex() + QUEUED_BATCH_BYTES > MAX_QUEUED_BYTES) {
       drainAllQueues();
     }
-    queue.batchIndexes().add(queuedBatches.writerIndex());
+    queue.batchIndexes.add(queuedBatches.writerIndex());
+    queue.highWatermark =
+        Math.max(queue.highWatermark, entries.getLong(entryIndex + WalEntry.VALUE));
     queuedBatches
         .writeBytes(entries, batchIndex, BatchHeader.SIZE_BYTES)
         .writeLong(position + WalEntry.HEADER_BYTES)
-        .writeLong(entries.getLong(entryIndex + WalEntry.VALUE));
+        .writeLong(queue.highWatermark);
   }
 
   private void drainAllQueues() {
@@ -158,13 +169,15 @@ public final class EntryReplay implements AutoCloseable {
   }
 
   private void drainQueue(LogQueue queue) {
-    LogState log = queue.log();
-    for (int index = 0; index < queue.batchIndexes().size(); index++) {
-      int batchIndex = queue.batchIndexes().getInt(index);
+    LogState log = queue.log;
+    for (int index = 0; index < queue.batchIndexes.size(); index++) {
+      int batchIndex = queue.batchIndexes.getInt(index);
       log.applyEntry(WalEntry.Type.BATCH, queuedBatches.getLong(batchIndex + HIGH_WATERMARK));
       log.applyBatch(
           queuedBatches, batchIndex, queuedBatches.getLong(batchIndex + POSITION), nowMillis);
     }
-    queue.batchIndexes().clear();
+    log.applyEntry(WalEntry.Type.HIGH_WATERMARK, queue.highWatermark);
+    queue.highWatermark = 0;
+    queue.batchIndexes.clear();
   }
 }
