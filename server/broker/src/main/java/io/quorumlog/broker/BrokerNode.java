@@ -11,7 +11,9 @@ import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.RequestSettings;
 import io.quorumlog.broker.security.AuthorizationBarrier;
 import io.quorumlog.broker.security.ClientSecurity;
+import io.quorumlog.broker.security.OAuthConfig;
 import io.quorumlog.broker.security.SecuritySettings;
+import io.quorumlog.broker.security.TokenVerifier;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.NodeSettings;
@@ -91,6 +93,7 @@ public final class BrokerNode implements Node {
               List.of(NETWORK_THREAD_COUNT, LoadReport.INTERVAL),
               ProtocolSettings.ALL,
               SecuritySettings.ALL,
+              OAuthConfig.SETTINGS,
               RequestSettings.ALL,
               AdminSettings.ALL,
               CoordinatorSettings.ALL,
@@ -122,7 +125,8 @@ public final class BrokerNode implements Node {
   private BrokerNode(
       NodeRuntime runtime,
       Settings settings,
-      @Nullable Function<EventLoop, ObjectStore> objectStoreFactory) {
+      @Nullable Function<EventLoop, ObjectStore> objectStoreFactory,
+      @Nullable Function<OAuthConfig, TokenVerifier> tokenVerifierFactory) {
     TierMemory tierMemory =
         objectStoreFactory == null ? null : TierMemory.reserveHeap(runtime, settings);
     brokerId = settings.get(NodeSettings.NODE_ID);
@@ -151,7 +155,7 @@ public final class BrokerNode implements Node {
           runtime.setFeatureLevel(level);
           store.raiseFeatureLevel(level);
         });
-    security = new ClientSecurity(runtime, loop, settings, metadata);
+    security = new ClientSecurity(runtime, loop, settings, metadata, tokenVerifierFactory);
     Observer observer = RaftObserver.start(runtime, settings, identity, loop, metadata);
     ControllerSession session =
         new QuorumSession(runtime, loop, settings, identity, history, metadata, observer);
@@ -235,13 +239,22 @@ public final class BrokerNode implements Node {
    * @throws StartupException if the configuration, a port or the data directory is unusable
    */
   public static BrokerNode start(NodeRuntime runtime, Settings settings) {
-    return new BrokerNode(runtime, settings, null);
+    return new BrokerNode(runtime, settings, null, null);
   }
 
   /** Like {@link #start}, with a storage tier in the store that the factory opens for the loop. */
   public static BrokerNode startWithTier(
       NodeRuntime runtime, Settings settings, Function<EventLoop, ObjectStore> objectStoreFactory) {
-    return new BrokerNode(runtime, settings, objectStoreFactory);
+    return new BrokerNode(runtime, settings, objectStoreFactory, null);
+  }
+
+  /** Like {@link #startWithTier}, with an optional tier and with support for OAUTHBEARER. */
+  public static BrokerNode startWithTokenVerifier(
+      NodeRuntime runtime,
+      Settings settings,
+      @Nullable Function<EventLoop, ObjectStore> objectStoreFactory,
+      Function<OAuthConfig, TokenVerifier> tokenVerifierFactory) {
+    return new BrokerNode(runtime, settings, objectStoreFactory, tokenVerifierFactory);
   }
 
   public MetadataView getMetadataView() {

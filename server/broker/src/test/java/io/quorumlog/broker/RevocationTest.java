@@ -71,7 +71,13 @@ class RevocationTest {
   void authenticateClient() {
     var settings =
         new Settings(
-            Map.of("node.id", "1", "listener.security.protocol.map", "PLAINTEXT:SASL_PLAINTEXT"));
+            Map.of(
+                "node.id",
+                "1",
+                "listener.security.protocol.map",
+                "PLAINTEXT:SASL_PLAINTEXT",
+                "connections.max.reauth.ms",
+                "60000"));
     var security = new ClientSecurity(runtime, loop, settings, metadata);
     applyChanges(metadata, createPasswordChange("old"), new SecurityChange.AddAcl(ALTER_CLUSTER));
     ApiBinding<?> binding =
@@ -97,7 +103,7 @@ class RevocationTest {
             simulator,
             simulator.addMachine("client").startProcess().createEventLoop("client"),
             ENDPOINT);
-    runScramExchange();
+    assertThat(runScramExchange("alice").sessionLifetimeMs()).isEqualTo(60_000);
     assertThat(sendChange().waitForResponse().errorCode()).isZero();
     handledCount = 0;
   }
@@ -142,6 +148,54 @@ class RevocationTest {
     assertThat(client.closeReason).isNotNull();
   }
 
+  @Test
+  void dropsRequestAfterSessionHasExpired() {
+    simulator.runFor(Duration.ofSeconds(61));
+
+    sendChange();
+
+    simulator.waitUntil("the connection is closed", () -> client.closeReason != null);
+    assertThat(handledCount).isZero();
+  }
+
+  @Test
+  void renewsExpiredSession() {
+    simulator.runFor(Duration.ofSeconds(61));
+
+    assertThat(runScramExchange("alice").sessionLifetimeMs()).isEqualTo(60_000);
+
+    assertThat(sendChange().waitForResponse().errorCode()).isZero();
+  }
+
+  @Test
+  void refusesReauthenticationWithChangedPassword() {
+    applyChanges(metadata, createPasswordChange("new"));
+
+    assertThat(runScramExchange("alice").errorCode())
+        .isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+    simulator.waitUntil("the connection is closed", () -> client.closeReason != null);
+  }
+
+  @Test
+  void refusesReauthenticationAsOtherUser() {
+    applyChanges(metadata, createPasswordChange("bob", "old"));
+
+    assertThat(runScramExchange("bob").errorMessage()).contains("cannot change the user");
+    simulator.waitUntil("the connection is closed", () -> client.closeReason != null);
+  }
+
+  @Test
+  void refusesReauthenticationWithOtherMechanism() {
+    var handshake = new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-512");
+
+    assertThat(
+            client
+                .sendRequest(handshake, 1, SaslHandshakeResponseData.class)
+                .waitForResponse()
+                .errorCode())
+        .isEqualTo(Errors.ILLEGAL_SASL_STATE.code());
+  }
+
   private void loadSnapshotAfter(SecurityChange... changes) {
     var source = new MetadataLoader(loop);
     source.loadSnapshot(metadata.getImage().getEndOffset(), metadata.captureSnapshot().get());
@@ -171,15 +225,16 @@ class RevocationTest {
         });
   }
 
-  private void runScramExchange() {
+  private SaslAuthenticateResponseData runScramExchange(String userName) {
     client
         .sendRequest(
             new SaslHandshakeRequestData().setMechanism(MECHANISM.getSaslName()),
             1,
             SaslHandshakeResponseData.class)
         .waitForResponse();
-    String clientFirst = "n=alice,r=nonce";
-    String serverFirst = sendToken("n,," + clientFirst);
+    String clientFirst = "n=" + userName + ",r=nonce";
+    String serverFirst =
+        new String(sendToken("n,," + clientFirst).authBytes(), StandardCharsets.UTF_8);
     String clientFinal = "c=biws," + serverFirst.split(",", 2)[0];
     byte[] proof = MECHANISM.computeMac(MECHANISM.saltPassword("old", SALT, 4096), "Client Key");
     byte[] signature =
@@ -188,25 +243,27 @@ class RevocationTest {
     for (int index = 0; index < proof.length; index++) {
       proof[index] ^= signature[index];
     }
-    assertThat(sendToken(clientFinal + ",p=" + Base64.getEncoder().encodeToString(proof)))
-        .startsWith("v=");
+    var response = sendToken(clientFinal + ",p=" + Base64.getEncoder().encodeToString(proof));
+    if (response.errorCode() == 0) {
+      assertThat(response.authBytes()).asString(StandardCharsets.UTF_8).startsWith("v=");
+    }
+    return response;
   }
 
-  private String sendToken(String token) {
+  private SaslAuthenticateResponseData sendToken(String token) {
     var request =
         new SaslAuthenticateRequestData().setAuthBytes(token.getBytes(StandardCharsets.UTF_8));
-    return new String(
-        client
-            .sendRequest(request, 2, SaslAuthenticateResponseData.class)
-            .waitForResponse()
-            .authBytes(),
-        StandardCharsets.UTF_8);
+    return client.sendRequest(request, 2, SaslAuthenticateResponseData.class).waitForResponse();
   }
 
   private static SecurityChange createPasswordChange(String password) {
+    return createPasswordChange("alice", password);
+  }
+
+  private static SecurityChange createPasswordChange(String userName, String password) {
     return new SecurityChange.SetCredential(
         MECHANISM.createCredential(
-            "alice", MECHANISM.saltPassword(password, SALT, 4096), SALT, 4096));
+            userName, MECHANISM.saltPassword(password, SALT, 4096), SALT, 4096));
   }
 
   private static void applyChanges(MetadataLoader loader, SecurityChange... changes) {

@@ -8,6 +8,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.monitoring.MonitoringSettings;
 import io.quorumlog.node.logging.LogbackLevels;
+import io.quorumlog.node.oauth.JwksTokenVerifier;
 import io.quorumlog.node.s3.S3Config;
 import io.quorumlog.node.s3.S3ObjectStore;
 import io.quorumlog.node.s3.S3Settings;
@@ -54,9 +55,12 @@ public enum NodeRole {
   Node startNode(NodeRuntime runtime, Settings settings) {
     if (this == BROKER) {
       S3Config store = S3Config.parseSettings(settings, System.getenv());
-      return store == null
-          ? BrokerNode.start(runtime, settings)
-          : BrokerNode.startWithTier(runtime, settings, loop -> S3ObjectStore.open(loop, store));
+      return BrokerNode.startWithTokenVerifier(
+          runtime,
+          settings,
+          store == null ? null : loop -> S3ObjectStore.open(loop, store),
+          // A constructor reference would load the class at every start.
+          config -> new JwksTokenVerifier(config));
     }
     MetaPropertiesFile.writeFile(runtime.getDisk(), settings.get(NodeSettings.NODE_ID));
     return ControllerNode.start(runtime, settings);

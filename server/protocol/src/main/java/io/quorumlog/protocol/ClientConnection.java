@@ -164,6 +164,12 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   private void startRequest(ByteBuf frame) {
+    if (session.isExpired()
+        && !RequestDecoder.isAuthenticationApi(RequestOrder.getApiKeyId(frame))) {
+      abortConnection(
+          "protocol.session_expired", "its SASL session has expired without a re-authentication");
+      return;
+    }
     RequestDecoder.Request decoded;
     ClientRequest request;
     try {

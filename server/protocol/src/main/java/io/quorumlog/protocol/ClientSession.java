@@ -38,6 +38,11 @@ public interface ClientSession {
     return true;
   }
 
+  /** While this is true, any request but those of SASL closes the connection (KIP-368). */
+  default boolean isExpired() {
+    return false;
+  }
+
   /** Returns whether frames are bare SASL tokens, as they are after SaslHandshake version 0. */
   default boolean expectsBareToken() {
     return false;

@@ -73,6 +73,12 @@ final class RequestDecoder {
     return session.isAuthenticated() ? decodeRequest(frame) : decodeUnauthenticatedFrame(frame);
   }
 
+  static boolean isAuthenticationApi(short apiKeyId) {
+    return apiKeyId == ApiKeys.API_VERSIONS.id
+        || apiKeyId == ApiKeys.SASL_HANDSHAKE.id
+        || apiKeyId == ApiKeys.SASL_AUTHENTICATE.id;
+  }
+
   /** Returns the client id without consuming {@code frame}, or null if the header is truncated. */
   @Nullable String peekClientId(ByteBuf frame) {
     int idIndex = frame.readerIndex() + CLIENT_ID_INDEX;
@@ -103,9 +109,7 @@ final class RequestDecoder {
           context -> session.handleBareToken(token, context));
     }
     short apiKeyId = frame.getShort(frame.readerIndex());
-    if (apiKeyId != ApiKeys.API_VERSIONS.id
-        && apiKeyId != ApiKeys.SASL_HANDSHAKE.id
-        && apiKeyId != ApiKeys.SASL_AUTHENTICATE.id) {
+    if (!isAuthenticationApi(apiKeyId)) {
       throw new MalformedMessageException(
           "apiKey=%d before SASL authentication".formatted(apiKeyId));
     }

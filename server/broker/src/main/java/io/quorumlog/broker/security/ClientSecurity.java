@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
@@ -47,14 +48,25 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
   private final SaslAuthenticator.Shared sasl;
   private final List<ClientListener> listeners;
   private final boolean hasAutomaticEnforcement;
-  private final Map<String, List<String>> mechanismsByListenerName = new HashMap<>();
+  private final Map<String, SaslAuthenticator.Mechanisms> mechanismsByListenerName =
+      new HashMap<>();
   private final Set<SecuredSession> saslSessions = new LinkedHashSet<>();
   private SecurityImage image;
   private volatile Policy policy;
 
-  /** Must be created before any metadata listener that answers clients. */
+  /** Creates the security of a broker that cannot verify bearer tokens. */
   public ClientSecurity(
       NodeRuntime runtime, EventLoop loop, Settings settings, MetadataView metadata) {
+    this(runtime, loop, settings, metadata, null);
+  }
+
+  /** Must be created before any metadata listener that answers clients. */
+  public ClientSecurity(
+      NodeRuntime runtime,
+      EventLoop loop,
+      Settings settings,
+      MetadataView metadata,
+      @Nullable Function<OAuthConfig, TokenVerifier> tokenVerifierFactory) {
     this.runtime = runtime;
     image = metadata.getImage().getSecurity();
     quotas = new QuotaAccounts(runtime, loop);
@@ -68,11 +80,20 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
             loop,
             new CredentialVerifier(loop, metadata),
             new DenialLog(runtime, loop, AuditLine::logLine),
+            new AuthenticationWorker(loop, "token-verifier"),
+            settings.get(SecuritySettings.MAX_SESSION_LIFETIME).toMillis(),
             settings.get(SecuritySettings.AUTHENTICATION_TIMEOUT).toNanos(),
             settings.get(SecuritySettings.FAILURE_DELAY).toNanos());
     for (ClientListener listener : listeners) {
+      List<String> names = SecuritySettings.listMechanisms(settings, listener);
+      TokenVerifier tokenVerifier =
+          names.contains(SecuritySettings.OAUTHBEARER)
+              ? Objects.requireNonNull(
+                      tokenVerifierFactory, "OAUTHBEARER needs a tokenVerifierFactory")
+                  .apply(OAuthConfig.parseSettings(settings, listener.name()))
+              : null;
       mechanismsByListenerName.put(
-          listener.name(), SecuritySettings.listMechanisms(settings, listener));
+          listener.name(), new SaslAuthenticator.Mechanisms(names, tokenVerifier));
     }
     metadata.addListener(ListenerStage.CLIENT_SECURITY, this::applyDelta);
   }

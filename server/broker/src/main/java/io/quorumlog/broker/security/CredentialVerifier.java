@@ -5,7 +5,6 @@ import io.quorumlog.metadata.ScramCredential;
 import io.quorumlog.metadata.ScramMechanism;
 import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.runtime.EventLoop;
-import io.quorumlog.runtime.Worker;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.util.Objects;
@@ -14,16 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds credentials and checks passwords, in ways that do not show whether a user exists. */
 final class CredentialVerifier {
-  /** About a second of hashing. */
-  private static final int MAX_PENDING_HASH_COUNT = 256;
-
-  private final EventLoop loop;
   private final MetadataView metadata;
-  private @Nullable Worker worker;
-  private int pendingHashCount;
+  private final AuthenticationWorker worker;
 
   CredentialVerifier(EventLoop loop, MetadataView metadata) {
-    this.loop = loop;
+    worker = new AuthenticationWorker(loop, "password-hash");
     this.metadata = metadata;
   }
 
@@ -61,10 +55,6 @@ final class CredentialVerifier {
    */
   boolean verifyPassword(
       String userName, String password, Consumer<@Nullable ScramCredential> callback) {
-    if (pendingHashCount == MAX_PENDING_HASH_COUNT) {
-      return false;
-    }
-    pendingHashCount++;
     SecurityImage image = metadata.getImage().getSecurity();
     ScramMechanism mechanism =
         image.getCredential(userName, ScramMechanism.SHA_256) == null
@@ -72,23 +62,16 @@ final class CredentialVerifier {
             ? ScramMechanism.SHA_512
             : ScramMechanism.SHA_256;
     ScramCredential stored = findCredential(userName, mechanism);
-    if (worker == null) {
-      worker = loop.createWorker("password-hash");
-    }
-    worker.submit(
+    return worker.trySubmit(
         () ->
             mechanism.createCredential(
                 userName,
                 mechanism.saltPassword(password, stored.salt(), stored.iterationCount()),
                 stored.salt(),
                 stored.iterationCount()),
-        derived -> {
-          pendingHashCount--;
-          callback.accept(isCurrent(derived) ? derived : null);
-        },
+        derived -> callback.accept(isCurrent(derived) ? derived : null),
         failure -> {
           throw new UncheckedIOException(failure);
         });
-    return true;
   }
 }

@@ -9,9 +9,11 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Timer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -20,7 +22,10 @@ import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** The SASL exchange of one connection. A connection has one attempt, and a failure closes it. */
+/**
+ * The SASL exchanges of one connection. A failure closes it. A session with a lifetime is renewed
+ * by another exchange with the same mechanism and user (KIP-368).
+ */
 final class SaslAuthenticator {
   /** What all connections of a broker share. */
   record Shared(
@@ -28,25 +33,44 @@ final class SaslAuthenticator {
       EventLoop loop,
       CredentialVerifier verifier,
       DenialLog denials,
+      AuthenticationWorker tokenWorker,
+      long maxLifetimeMillis,
       long timeoutNanos,
       long failureDelayNanos) {}
+
+  /** The mechanisms of a listener. {@code tokenVerifier} is null without OAUTHBEARER. */
+  record Mechanisms(List<String> names, @Nullable TokenVerifier tokenVerifier) {}
+
+  private static final long NO_EXPIRY = Long.MAX_VALUE;
+
+  /** Clients convert a lifetime to nanoseconds, which must not overflow. */
+  private static final long MAX_LIFETIME_MILLIS = Duration.ofDays(36_500).toMillis();
+
+  /** Applies the size limit of unauthenticated requests to a re-authentication. */
+  private static final int MAX_TOKEN_BYTES = 16 << 10;
 
   private static final String WRONG_CREDENTIALS = "invalid user name or password";
 
   private final Shared shared;
-  private final List<String> enabledMechanisms;
+  private final Mechanisms mechanisms;
   private final Consumer<String> closer;
   private final Timer timeout;
   private @Nullable String mechanismName;
   private boolean usesBareTokens;
   private @Nullable ScramExchange scram;
 
-  /** The credential that the client has proven. */
+  /** True from a successful handshake to the end of its exchange. */
+  private boolean expectsToken;
+
+  private @Nullable String userName;
+  private long expiryNanos = NO_EXPIRY;
+
+  /** The credential that the client has proven, unless it has used a bearer token. */
   private @Nullable ScramCredential credential;
 
-  SaslAuthenticator(Shared shared, List<String> enabledMechanisms, Consumer<String> closer) {
+  SaslAuthenticator(Shared shared, Mechanisms mechanisms, Consumer<String> closer) {
     this.shared = shared;
-    this.enabledMechanisms = enabledMechanisms;
+    this.mechanisms = mechanisms;
     this.closer = closer;
     timeout =
         shared.loop.schedule(
@@ -60,16 +84,17 @@ final class SaslAuthenticator {
       SaslHandshakeRequestData request,
       RequestContext context) {
     var response = new SaslHandshakeResponseData();
-    if (authenticator == null || authenticator.mechanismName != null) {
+    if (authenticator == null || !authenticator.acceptsHandshake(request, context)) {
       response.setErrorCode(Errors.ILLEGAL_SASL_STATE.code());
-    } else if (authenticator.enabledMechanisms.contains(request.mechanism())) {
+    } else if (authenticator.mechanisms.names.contains(request.mechanism())) {
+      authenticator.expectsToken = true;
       authenticator.mechanismName = request.mechanism();
       authenticator.usesBareTokens = context.getApiVersion() == 0;
-      response.setMechanisms(authenticator.enabledMechanisms);
+      response.setMechanisms(authenticator.mechanisms.names);
     } else {
       response
           .setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code())
-          .setMechanisms(authenticator.enabledMechanisms);
+          .setMechanisms(authenticator.mechanisms.names);
     }
     context.sendResponse(response);
   }
@@ -78,9 +103,7 @@ final class SaslAuthenticator {
       @Nullable SaslAuthenticator authenticator,
       SaslAuthenticateRequestData request,
       RequestContext context) {
-    if (authenticator == null
-        || authenticator.mechanismName == null
-        || authenticator.isAuthenticated()) {
+    if (authenticator == null || !authenticator.expectsToken) {
       context.sendResponse(
           new SaslAuthenticateResponseData()
               .setErrorCode(Errors.ILLEGAL_SASL_STATE.code())
@@ -90,8 +113,20 @@ final class SaslAuthenticator {
     }
   }
 
+  private boolean acceptsHandshake(SaslHandshakeRequestData request, RequestContext context) {
+    return mechanismName == null
+        || (!expectsToken
+            && expiryNanos != NO_EXPIRY
+            && context.getApiVersion() > 0
+            && mechanismName.equals(request.mechanism()));
+  }
+
   boolean isAuthenticated() {
-    return credential != null;
+    return userName != null;
+  }
+
+  boolean isExpired() {
+    return expiryNanos != NO_EXPIRY && shared.loop.getNanos() >= expiryNanos;
   }
 
   boolean expectsBareToken() {
@@ -99,7 +134,7 @@ final class SaslAuthenticator {
   }
 
   String getUserName() {
-    return Objects.requireNonNull(credential).userName();
+    return Objects.requireNonNull(userName);
   }
 
   /**
@@ -133,10 +168,16 @@ final class SaslAuthenticator {
   void handleToken(byte[] token, RequestContext context) {
     // No later request is read until this one has its outcome.
     context.suspendReading();
+    if (token.length > MAX_TOKEN_BYTES) {
+      failExchange("the message exceeds %d bytes".formatted(MAX_TOKEN_BYTES), context);
+      return;
+    }
     String text = new String(token, StandardCharsets.UTF_8);
     try {
       if (SecuritySettings.PLAIN.equals(mechanismName)) {
         verifyPlainMessage(text, context);
+      } else if (SecuritySettings.OAUTHBEARER.equals(mechanismName)) {
+        verifyBearerMessage(BearerMessage.parse(text), context);
       } else if (scram == null) {
         ScramMechanism mechanism =
             ScramMechanism.SHA_256.getSaslName().equals(mechanismName)
@@ -145,9 +186,9 @@ final class SaslAuthenticator {
         scram =
             new ScramExchange(
                 text,
-                userName -> shared.verifier.findCredential(userName, mechanism),
+                name -> shared.verifier.findCredential(name, mechanism),
                 shared.loop.getSecureRandom());
-        sendToken(scram.getServerFirst(), context);
+        sendToken(scram.getServerFirst(), 0, context);
       } else {
         String serverFinal = scram.verifyProof(text);
         finishExchange(
@@ -181,31 +222,97 @@ final class SaslAuthenticator {
     }
   }
 
+  /** An outage of the issuer closes the connection without an error, so that the client retries. */
+  private void verifyBearerMessage(BearerMessage message, RequestContext context) {
+    TokenVerifier verifier = Objects.requireNonNull(mechanisms.tokenVerifier);
+    if (!shared.tokenWorker.trySubmit(
+        () -> verifier.verifyToken(message.token()),
+        context.containFailures(
+            result -> finishBearerExchange(message.authorizationId(), result, context)),
+        failure -> {
+          shared.runtime.countEvent("security.jwks_unavailable");
+          context.closeConnection(String.valueOf(failure.getMessage()));
+        })) {
+      shared.runtime.countEvent("security.token_queue_overflow");
+      context.closeConnection("too many tokens are waiting to be checked");
+    }
+  }
+
+  private void finishBearerExchange(
+      String authorizationId, TokenVerifier.Result result, RequestContext context) {
+    switch (result) {
+      case TokenVerifier.Rejected(String reason) -> failExchange(reason, context);
+      case TokenVerifier.Accepted(String name, long expiryMillis) -> {
+        if (authorizationId.isEmpty() || authorizationId.equals(name)) {
+          startSession(
+              name,
+              null,
+              Math.clamp(expiryMillis - shared.loop.getWallClockMillis(), 1, MAX_LIFETIME_MILLIS),
+              "",
+              context);
+        } else {
+          failExchange("the authorization id differs from the user name", context);
+        }
+      }
+    }
+  }
+
   private void finishExchange(
       @Nullable ScramCredential proven, String finalToken, RequestContext context) {
     if (proven == null) {
       failExchange(WRONG_CREDENTIALS, context);
     } else {
-      credential = proven;
-      scram = null;
-      timeout.cancel();
-      sendToken(finalToken, context);
+      startSession(proven.userName(), proven, NO_EXPIRY, finalToken, context);
     }
   }
 
-  private void sendToken(String token, RequestContext context) {
+  private void startSession(
+      String provenName,
+      @Nullable ScramCredential proven,
+      long validityMillis,
+      String finalToken,
+      RequestContext context) {
+    if (userName != null) {
+      if (!userName.equals(provenName)) {
+        failExchange("a re-authentication cannot change the user", context);
+        return;
+      }
+      shared.runtime.countEvent("security.reauthenticated");
+    }
+    userName = provenName;
+    credential = proven;
+    scram = null;
+    expectsToken = false;
+    timeout.cancel();
+    long lifetimeMillis =
+        shared.maxLifetimeMillis == 0
+            ? validityMillis
+            : Math.min(validityMillis, shared.maxLifetimeMillis);
+    boolean expires = lifetimeMillis != NO_EXPIRY;
+    expiryNanos =
+        expires
+            ? shared.loop.getNanos() + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis)
+            : NO_EXPIRY;
+    sendToken(finalToken, expires ? lifetimeMillis : 0, context);
+  }
+
+  private void sendToken(String token, long lifetimeMillis, RequestContext context) {
     byte[] bytes = token.getBytes(StandardCharsets.UTF_8);
     if (usesBareTokens) {
       context.sendEncodedResponse(output -> output.writeBytes(bytes));
     } else {
       context.sendResponse(
-          new SaslAuthenticateResponseData().setErrorMessage(null).setAuthBytes(bytes));
+          new SaslAuthenticateResponseData()
+              .setErrorMessage(null)
+              .setAuthBytes(bytes)
+              .setSessionLifetimeMs(lifetimeMillis));
     }
   }
 
   /** The log omits the user name, because it may be a password in the wrong field. */
   private void failExchange(String reason, RequestContext context) {
-    shared.runtime.countEvent("security.authentication_failed");
+    shared.runtime.countEvent(
+        isAuthenticated() ? "security.reauthentication_failed" : "security.authentication_failed");
     shared.denials.logFailedAuthentication(
         context.getClientHost(), String.valueOf(mechanismName), reason);
     shared.loop.schedule(

@@ -44,7 +44,7 @@ final class ScramExchange {
     if (!fields[1].isEmpty() && !readAttribute(fields[1], "a=").equals(userName)) {
       throw new IllegalArgumentException("the authorization id differs from the user name");
     }
-    credential = credentialFinder.apply(userName.replace("=2C", ",").replace("=3D", "="));
+    credential = credentialFinder.apply(unescapeName(userName));
     gs2Header = fields[0] + "," + fields[1] + ",";
     clientFirstBare = clientFirst.substring(gs2Header.length());
     byte[] serverNonce = new byte[24];
@@ -92,6 +92,10 @@ final class ScramExchange {
     return MessageDigest.isEqual(mechanism.computeHash(clientKey), credential.storedKey())
         ? "v=" + encodeBase64(mechanism.computeMac(credential.serverKey(), authMessage))
         : null;
+  }
+
+  static String unescapeName(String saslName) {
+    return saslName.replace("=2C", ",").replace("=3D", "=");
   }
 
   private static String readAttribute(String field, String prefix) {

@@ -68,6 +68,11 @@ final class SecuredSession implements ClientSession {
   }
 
   @Override
+  public boolean isExpired() {
+    return authenticator != null && authenticator.isExpired();
+  }
+
+  @Override
   public void handleFirstFrame() {
     if (authenticator != null) {
       return;

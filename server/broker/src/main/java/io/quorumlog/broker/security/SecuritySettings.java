@@ -13,7 +13,13 @@ import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 /** The authentication and authorization of clients. */
 public final class SecuritySettings {
   static final String PLAIN = "PLAIN";
-  private static final List<String> MECHANISMS = List.of("SCRAM-SHA-256", "SCRAM-SHA-512", PLAIN);
+  static final String OAUTHBEARER = "OAUTHBEARER";
+  private static final List<String> MECHANISMS =
+      List.of("SCRAM-SHA-256", "SCRAM-SHA-512", PLAIN, OAUTHBEARER);
+
+  /** These send a reusable secret. */
+  private static final List<String> TLS_ONLY_MECHANISMS = List.of(PLAIN, OAUTHBEARER);
+
   private static final String STANDARD_AUTHORIZER =
       "org.apache.kafka.metadata.authorizer.StandardAuthorizer";
 
@@ -29,13 +35,19 @@ public final class SecuritySettings {
           "sasl.enabled.mechanisms",
           "",
           SecuritySettings::parseMechanisms,
-          "Any of SCRAM-SHA-256, SCRAM-SHA-512 and PLAIN, which needs TLS. Empty enables all that a listener permits.");
+          "Any of SCRAM-SHA-256 and SCRAM-SHA-512 and, with TLS, PLAIN and OAUTHBEARER. Empty enables all that a listener permits, and OAUTHBEARER only with a JWKS URL.");
   static final Setting<Duration> AUTHENTICATION_TIMEOUT =
       Setting.ofMillis(
           "sasl.authentication.timeout.ms",
           10_000,
           10,
           "How long a SASL client may take to authenticate.");
+  static final Setting<Duration> MAX_SESSION_LIFETIME =
+      Setting.ofMillis(
+          "connections.max.reauth.ms",
+          0,
+          0,
+          "The time after which a SASL client must authenticate again. With 0, only the sessions of OAUTHBEARER expire, with their tokens.");
   static final Setting<Duration> FAILURE_DELAY =
       Setting.ofMillis(
           "connection.failed.authentication.delay.ms",
@@ -66,6 +78,7 @@ public final class SecuritySettings {
       List.of(
           SASL_MECHANISMS,
           AUTHENTICATION_TIMEOUT,
+          MAX_SESSION_LIFETIME,
           FAILURE_DELAY,
           PRINCIPAL_RULES,
           AUTHORIZER,
@@ -99,15 +112,20 @@ public final class SecuritySettings {
     if (!listener.protocol().usesSasl()) {
       return List.of();
     }
-    List<String> configured = settings.applyListenerOverrides(listener.name()).get(SASL_MECHANISMS);
-    if (configured.contains(PLAIN) && !listener.protocol().usesTls()) {
-      throw new StartupException(
-          "sasl.enabled.mechanisms has PLAIN, which would send passwords unencrypted on listener %s: use SASL_SSL"
-              .formatted(listener.name()));
+    Settings listenerSettings = settings.applyListenerOverrides(listener.name());
+    List<String> configured = listenerSettings.get(SASL_MECHANISMS);
+    for (String name : TLS_ONLY_MECHANISMS) {
+      if (configured.contains(name) && !listener.protocol().usesTls()) {
+        throw new StartupException(
+            "sasl.enabled.mechanisms has %s, which would send %s unencrypted on listener %s: use SASL_SSL"
+                .formatted(name, name.equals(PLAIN) ? "passwords" : "tokens", listener.name()));
+      }
     }
+    boolean hasJwks = !listenerSettings.get(OAuthConfig.JWKS_URL).isEmpty();
     return configured.isEmpty()
         ? MECHANISMS.stream()
-            .filter(name -> listener.protocol().usesTls() || !name.equals(PLAIN))
+            .filter(name -> listener.protocol().usesTls() || !TLS_ONLY_MECHANISMS.contains(name))
+            .filter(name -> hasJwks || !name.equals(OAUTHBEARER))
             .toList()
         : configured;
   }

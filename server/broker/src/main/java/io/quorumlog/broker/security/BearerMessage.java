@@ -1,0 +1,34 @@
+package io.quorumlog.broker.security;
+
+/**
+ * The client's message in SASL/OAUTHBEARER (RFC 7628), without its extensions.
+ *
+ * @param authorizationId empty unless the client names one
+ */
+record BearerMessage(String authorizationId, String token) {
+  private static final String TOKEN_PREFIX = "auth=Bearer ";
+
+  /**
+   * Throws an {@link IllegalArgumentException} that quotes nothing if {@code text} is malformed.
+   */
+  static BearerMessage parse(String text) {
+    String[] fields = text.split("\1", -1);
+    if (fields[0].matches("[ny],(a=[^,]+)?,")) {
+      String escapedId = fields[0].replaceAll("^.,(a=)?|,$", "");
+      for (String field : fields) {
+        if (field.regionMatches(true, 0, TOKEN_PREFIX, 0, TOKEN_PREFIX.length())) {
+          return new BearerMessage(
+              ScramExchange.unescapeName(escapedId),
+              field.substring(TOKEN_PREFIX.length()).strip());
+        }
+      }
+    }
+    throw new IllegalArgumentException("expected a GS2 header and a bearer token");
+  }
+
+  /** Omits the token. */
+  @Override
+  public String toString() {
+    return "BearerMessage";
+  }
+}

@@ -1,0 +1,144 @@
+package io.quorumlog.node.oauth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import io.quorumlog.broker.security.OAuthConfig;
+import io.quorumlog.broker.security.TokenVerifier;
+import io.quorumlog.broker.security.TokenVerifier.Accepted;
+import io.quorumlog.broker.security.TokenVerifier.Rejected;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JwksTokenVerifierTest {
+  private final long nowSeconds = Instant.now().getEpochSecond();
+  private Path jwksFile;
+  private ECKey key;
+  private TokenVerifier verifier;
+
+  @BeforeEach
+  void publishKey(@TempDir Path directory) throws Exception {
+    jwksFile = directory.resolve("jwks.json");
+    key = generateKey("first");
+    Files.writeString(jwksFile, new JWKSet(key).toString());
+    verifier = createVerifier(Duration.ofHours(1));
+  }
+
+  @Test
+  void returnsSubjectAndExpiryWithClockSkew() throws Exception {
+    assertThat(verifier.verifyToken(signClaims(key, createClaims())))
+        .isEqualTo(new Accepted("alice", (nowSeconds + 3600 + 30) * 1000));
+  }
+
+  @Test
+  void rejectsEachInvalidClaim() throws Exception {
+    for (JWTClaimsSet.Builder claims :
+        List.of(
+            createClaims().issuer("other"),
+            createClaims().claim("iss", null),
+            createClaims().audience("other"),
+            createClaims().claim("aud", null),
+            createClaims().claim("exp", nowSeconds - 31),
+            createClaims().claim("exp", null),
+            createClaims().claim("nbf", nowSeconds + 3000),
+            createClaims().subject(""),
+            createClaims().claim("sub", null))) {
+      assertThat(verifier.verifyToken(signClaims(key, claims)))
+          .as("%s", claims.build())
+          .isInstanceOf(Rejected.class);
+    }
+  }
+
+  @Test
+  void rejectsTokenWithoutSignatureOfIssuer() throws Exception {
+    var symmetric =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.HS256).keyID("first").build(),
+            createClaims().build());
+    symmetric.sign(new MACSigner(key.toPublicJWK().toString().getBytes(StandardCharsets.UTF_8)));
+    for (String token :
+        List.of(
+            signClaims(generateKey("first"), createClaims()),
+            symmetric.serialize(),
+            new PlainJWT(createClaims().build()).serialize(),
+            "",
+            "bnVsbA.bnVsbA.bnVsbA")) {
+      assertThat(verifier.verifyToken(token)).as(token).isInstanceOf(Rejected.class);
+    }
+  }
+
+  @Test
+  void keepsKeysDuringOutageAndDropsRemovedKeyAfterIt() throws Exception {
+    verifier = createVerifier(Duration.ofMillis(100));
+    String token = signClaims(key, createClaims());
+    assertThat(verifier.verifyToken(token)).isInstanceOf(Accepted.class);
+
+    Files.delete(jwksFile);
+    Thread.sleep(150);
+    assertThat(verifier.verifyToken(token)).isInstanceOf(Accepted.class);
+
+    Files.writeString(jwksFile, new JWKSet(generateKey("second")).toString());
+    Thread.sleep(150);
+    assertThat(verifier.verifyToken(token)).isInstanceOf(Rejected.class);
+  }
+
+  @Test
+  void reportsOutageBeforeFirstFetch() throws Exception {
+    Files.delete(jwksFile);
+
+    assertThatThrownBy(() -> verifier.verifyToken(signClaims(key, createClaims())))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("jwks.json");
+  }
+
+  private TokenVerifier createVerifier(Duration refreshInterval) {
+    return new JwksTokenVerifier(
+        new OAuthConfig(
+            jwksFile.toUri().toString(),
+            refreshInterval,
+            "issuer",
+            List.of("cluster", "broker"),
+            "sub",
+            30));
+  }
+
+  private JWTClaimsSet.Builder createClaims() {
+    return new JWTClaimsSet.Builder()
+        .issuer("issuer")
+        .audience("broker")
+        .subject("alice")
+        .claim("exp", nowSeconds + 3600);
+  }
+
+  private static ECKey generateKey(String keyId) throws Exception {
+    return new ECKeyGenerator(Curve.P_256).keyID(keyId).generate();
+  }
+
+  private static String signClaims(ECKey signingKey, JWTClaimsSet.Builder claims) throws Exception {
+    var token =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(signingKey.getKeyID()).build(),
+            claims.build());
+    token.sign(new ECDSASigner(signingKey));
+    return token.serialize();
+  }
+}
