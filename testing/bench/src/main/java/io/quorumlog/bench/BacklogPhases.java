@@ -71,9 +71,7 @@ record BacklogPhases(
   }
 
   private StepResult measureRead() throws IOException, InterruptedException {
-    for (NodeEntry broker : cluster.readManifest().listNodes(NodeRole.BROKER)) {
-      PageCache.evictFiles(cluster.getDataDirectory(broker));
-    }
+    evictPageCache();
     Thread.sleep(SETTLING_TIME);
     var measurement = new StepMeasurement(stock, lean, cluster);
     backlog.readRecords();
@@ -105,12 +103,19 @@ record BacklogPhases(
         }
       }
     }
+    evictPageCache();
     RecoveryWaiter.waitForRecords(stock);
     Thread.sleep(SETTLING_TIME);
     cluster.getProcesses().spawnNodes(List.of(broker));
     var measurement = new StepMeasurement(stock, lean, cluster);
     new RecoveryWaiter(client).waitForFullIsrs(topicNames);
     return measurement.finishStep();
+  }
+
+  private void evictPageCache() throws IOException, InterruptedException {
+    for (NodeEntry broker : cluster.readManifest().listNodes(NodeRole.BROKER)) {
+      PageCache.evictFiles(cluster.getDataDirectory(broker));
+    }
   }
 
   private NodeEntry getBroker() {
