@@ -29,6 +29,23 @@ By calculation, full 16 MiB objects give that cluster 24 uploads a second. With 
 - **A hung store** must not delay the other partitions of a fetch. So no fetch waits for it: loads fill a cache, and wake the fetch if it still exists.
 - **Deleted topics** need a recorded deletion. If more than 1,000 deletions pass before any collector sees one, its objects stay, and a metric counts the topic.
 
+## Who owns the bucket
+
+A restored copy has every id of its original, so it [deleted the original's objects](bugs/copy-deletes-objects.md). Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Each cluster writes under a prefix of its own | Both inherit the old objects, and one of them has to delete those |
+| A lease with heartbeats | The copy wins whenever the original is stopped, as it is during a backup |
+| The controllers' addresses alone | A clone in another network has the same host names |
+| A token on each broker's disk | The rollback of one disk, which the cluster tolerates, would stop all uploads |
+| Claims that name a position in the metadata, and the addresses | Built. Each controller term has a random id, so two histories differ from their first takeover on. It needs no conditional write: a broker lists, stores its claim and lists again (`spec/store-owner.pml`) |
+
+A non-owner must not upload either, since the owner would delete those objects with the topic. The price is one listing per broker and 30 s, and an operator's step after a restore in place.
+
+**Wrong guess: that a term's id was enough.** An original that runs through a snapshot starts no term. So a claim also has the image's offset, and is renewed when that grows. Raft appended three entries before a restored controller's term, so an original that is ahead by no more
+still looks like the backup, as does one that has not run since. Only the addresses tell those apart.
+
 ## The client
 
 The AWS SDK with the JDK's HTTP client adds 8.9 MB of jars, of which a broker without a store loads no class. Credentials, region, defaults mode and profile file are all explicit,

@@ -58,6 +58,9 @@ public final class FeatureLevels {
   /** The lowest level at which a log's earliest records may be in an object store. */
   public static final int REMOTE_STORAGE = 7;
 
+  /** The lowest level whose metadata has a random id for each term of an active controller. */
+  public static final int CONTROLLER_TERMS = 8;
+
   /** The lowest level at which large batches bypass the WAL, which then refers to a segment. */
   public static final int OPEN_SEGMENTS = 7;
 

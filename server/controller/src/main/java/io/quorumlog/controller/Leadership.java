@@ -1,7 +1,9 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.ChangeCause;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.NodeEvent;
+import io.quorumlog.common.Uuids;
 import io.quorumlog.controller.leadership.BrokerTransitions;
 import io.quorumlog.controller.leadership.EpochSkips;
 import io.quorumlog.controller.leadership.PartitionTracker;
@@ -22,6 +24,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,7 @@ final class Leadership {
     pipeline.appendRecords(
         FeatureUpgrades.planInitialLevel(
             pipeline.getImage(), context.config().supportedLevels(), context.isStopConfirmed()));
+    startTerm();
     // No broker may become active, and refuse that user, before it exists.
     pipeline.appendRecords(context.adminOperations().planInitialUser(pipeline.getImage()));
     pipeline.appendRecords(
@@ -105,11 +109,21 @@ final class Leadership {
   }
 
   void handleDelta(MetadataDelta delta) {
+    if (pipeline.getImage().getControllerTerms().terms().isEmpty()) {
+      startTerm();
+    }
     recovery.handleDelta(delta);
     commitBounds.handleDelta(delta);
     relocations.handleDelta(delta);
     witnesses.handleDelta(delta);
     spreadMeter.handleDelta(delta, context.loop().getNanos());
+  }
+
+  private void startTerm() {
+    if (pipeline.getImage().getFeatures().level() >= FeatureLevels.CONTROLLER_TERMS) {
+      UUID termId = Uuids.createRandomUuid(context.loop().getRandom());
+      pipeline.appendRecords(List.of(new MetadataRecord.StartControllerTerm(termId)));
+    }
   }
 
   /** See {@link DecisionPipeline#findPendingDelta}. */

@@ -32,6 +32,8 @@ public interface ClusterImage {
   /** Returns the voters' addresses as an active controller last saw them, or none. */
   List<Endpoint> getControllerEndpoints();
 
+  ControllerTerms getControllerTerms();
+
   @Nullable BrokerRegistration getBroker(int brokerId);
 
   /** Returns all registered brokers, by id. */

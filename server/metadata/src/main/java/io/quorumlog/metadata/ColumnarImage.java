@@ -27,6 +27,7 @@ final class ColumnarImage implements ClusterImage {
   private final int minLeaderEpoch;
   private final CompletedRequests completedRequests;
   private final List<Endpoint> controllerEndpoints;
+  private final ControllerTerms controllerTerms;
   private final int partitionCount;
   private final RecoveryStates recoveryStates;
   private final SortedSet<Integer> slowBrokerIds;
@@ -42,6 +43,7 @@ final class ColumnarImage implements ClusterImage {
       int minLeaderEpoch,
       CompletedRequests completedRequests,
       List<Endpoint> controllerEndpoints,
+      ControllerTerms controllerTerms,
       SortedMap<Integer, BrokerRegistration> brokers,
       BrokerConfigs brokerConfigs,
       TopicTable topics,
@@ -66,6 +68,7 @@ final class ColumnarImage implements ClusterImage {
     this.minLeaderEpoch = minLeaderEpoch;
     this.completedRequests = completedRequests;
     this.controllerEndpoints = controllerEndpoints;
+    this.controllerTerms = controllerTerms;
     this.brokers = brokers;
     this.brokerConfigs = brokerConfigs;
     this.topics = topics;
@@ -80,6 +83,7 @@ final class ColumnarImage implements ClusterImage {
         0,
         CompletedRequests.EMPTY,
         List.of(),
+        ControllerTerms.EMPTY,
         new TreeMap<>(),
         BrokerConfigs.EMPTY,
         TopicTable.EMPTY,
@@ -117,6 +121,11 @@ final class ColumnarImage implements ClusterImage {
   @Override
   public List<Endpoint> getControllerEndpoints() {
     return controllerEndpoints;
+  }
+
+  @Override
+  public ControllerTerms getControllerTerms() {
+    return controllerTerms;
   }
 
   @Override

@@ -44,6 +44,7 @@ final class ImageEditor {
   private int minLeaderEpoch;
   private CompletedRequests completedRequests;
   private List<Endpoint> controllerEndpoints;
+  private ControllerTerms controllerTerms;
   private RecoveryStates recoveryStates;
   private SortedSet<Integer> slowBrokerIds;
   private SortedSet<Integer> fullBrokerIds;
@@ -81,6 +82,7 @@ final class ImageEditor {
     this.minLeaderEpoch = previous.getMinLeaderEpoch();
     this.completedRequests = previous.getCompletedRequests();
     this.controllerEndpoints = previous.getControllerEndpoints();
+    this.controllerTerms = previous.getControllerTerms();
   }
 
   void applyRecord(MetadataRecord record) {
@@ -112,6 +114,9 @@ final class ImageEditor {
           completedRequests = completedRequests.addRequest(request);
       case MetadataRecord.SetControllerEndpoints(List<Endpoint> endpoints) ->
           controllerEndpoints = endpoints;
+      case MetadataRecord.StartControllerTerm(UUID termId) ->
+          controllerTerms =
+              controllerTerms.addTerm(new ControllerTerms.Term(termId, previous.getEndOffset()));
       case MetadataRecord.SkipEpochs skip -> {
         minLeaderEpoch = Math.max(minLeaderEpoch, skip.minLeaderEpoch());
         lastBrokerEpoch = Math.max(lastBrokerEpoch, skip.lastBrokerEpoch());
@@ -225,6 +230,7 @@ final class ImageEditor {
             minLeaderEpoch,
             completedRequests,
             controllerEndpoints,
+            controllerTerms,
             buildBrokers(),
             brokerConfigs,
             recoveryStates,

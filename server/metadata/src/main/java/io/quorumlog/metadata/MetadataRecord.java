@@ -111,6 +111,11 @@ public sealed interface MetadataRecord {
   @WireTag(64)
   record SetControllerEndpoints(List<Endpoint> endpoints) implements MetadataRecord {}
 
+  /** Adds to {@link ClusterImage#getControllerTerms}. */
+  @WireTag(65)
+  @Since(8)
+  record StartControllerTerm(UUID termId) implements MetadataRecord {}
+
   /** Replaces {@link ClusterImage#getFullBrokerIds}. */
   @WireTag(70)
   record SetFullBrokers(List<Integer> brokerIds) implements MetadataRecord {}

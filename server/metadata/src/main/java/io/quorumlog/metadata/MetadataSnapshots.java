@@ -46,6 +46,7 @@ public final class MetadataSnapshots {
       List<Integer> fullBrokerIds,
       TopicDeletions topicDeletions,
       @Since(6) Handovers handovers,
+      @Since(8) ControllerTerms controllerTerms,
       int topicCount)
       implements Header {}
 
@@ -174,6 +175,7 @@ public final class MetadataSnapshots {
         List.copyOf(image.getFullBrokerIds()),
         image.getTopicDeletions(),
         image.getHandovers(),
+        image.getControllerTerms(),
         image.getTopics().size());
   }
 
@@ -222,6 +224,7 @@ public final class MetadataSnapshots {
         header.minLeaderEpoch(),
         header.completedRequests(),
         header.controllerEndpoints(),
+        header.controllerTerms(),
         brokers,
         brokerConfigs,
         RecoveryStates.EMPTY

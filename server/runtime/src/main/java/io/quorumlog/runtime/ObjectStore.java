@@ -20,6 +20,11 @@ public interface ObjectStore {
    */
   record Page(List<String> names, @Nullable String nextToken) {}
 
+  String getBucketName();
+
+  /** Returns what precedes each key in the bucket. It is empty or ends with a slash. */
+  String getKeyPrefix();
+
   /** Stores the concatenation of the heap buffers {@code parts}, which must not change. */
   void putObject(
       String key, List<ByteBuffer> parts, Runnable onSuccess, Consumer<IOException> onFailure);

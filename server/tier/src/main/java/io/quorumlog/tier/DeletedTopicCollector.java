@@ -1,7 +1,5 @@
 package io.quorumlog.tier;
 
-import io.quorumlog.common.config.NodeSettings;
-import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.TopicDeletions;
@@ -33,6 +31,7 @@ final class DeletedTopicCollector {
   private final TierEnvironment environment;
   private final EventLoop loop;
   private final StoreClient client;
+  private final StoreOwnership ownership;
 
   /** Deletions that the image may drop from its bounded list before a pass has succeeded. */
   private final Set<UUID> pendingTopicIds = new HashSet<>();
@@ -43,10 +42,11 @@ final class DeletedTopicCollector {
   private long nextPassNanos;
   private int unknownTopicCount;
 
-  DeletedTopicCollector(TierEnvironment environment, StoreClient client) {
+  DeletedTopicCollector(TierEnvironment environment, StoreClient client, StoreOwnership ownership) {
     this.environment = environment;
     this.loop = environment.loop();
     this.client = client;
+    this.ownership = ownership;
     environment.metadata().addListener(this::handleDelta);
   }
 
@@ -60,7 +60,7 @@ final class DeletedTopicCollector {
   }
 
   private void handleDelta(MetadataDelta delta) {
-    if (delta.deletedTopicIds().isEmpty() || !isResponsible()) {
+    if (delta.deletedTopicIds().isEmpty() || !environment.isCollector()) {
       return;
     }
     // The difference to a snapshot of recovered metadata may lack topics that were not deleted.
@@ -70,20 +70,13 @@ final class DeletedTopicCollector {
         loop.getNanos() + 2 * environment.settings().get(TierSettings.REQUEST_TIMEOUT).toNanos();
   }
 
-  private boolean isResponsible() {
-    return environment.metadata().getImage().getBrokers().stream()
-        .filter(broker -> broker.state() == BrokerRegistration.State.ACTIVE)
-        .limit(1)
-        .anyMatch(broker -> broker.brokerId() == environment.settings().get(NodeSettings.NODE_ID));
-  }
-
   private void startPassIfDue() {
     long startNanos = loop.getNanos();
-    if (!isResponsible()) {
+    if (!environment.isCollector()) {
       nextPassNanos = 0;
       unknownTopicCount = 0;
     }
-    if (startNanos < nextPassNanos || (!isResponsible() && pendingTopicIds.isEmpty())) {
+    if (startNanos < nextPassNanos || (!environment.isCollector() && pendingTopicIds.isEmpty())) {
       scheduleCheck();
       return;
     }
@@ -159,7 +152,7 @@ final class DeletedTopicCollector {
         /* groupsDirectories= */ false,
         token,
         page -> {
-          if (page == null) {
+          if (page == null || !ownership.requestOwnership()) {
             onComplete.accept(false);
             return;
           }

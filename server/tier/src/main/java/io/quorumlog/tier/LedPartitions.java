@@ -9,11 +9,13 @@ import java.util.Map;
 final class LedPartitions {
   private final TierEnvironment environment;
   private final StoreClient client;
+  private final StoreOwnership ownership;
   private final Map<PartitionId, PartitionTransfers> transfersById = new HashMap<>();
 
-  LedPartitions(TierEnvironment environment, StoreClient client) {
+  LedPartitions(TierEnvironment environment, StoreClient client, StoreOwnership ownership) {
     this.environment = environment;
     this.client = client;
+    this.ownership = ownership;
   }
 
   PartitionTransfers getOrCreateTransfers(Replica leader) {
@@ -25,7 +27,10 @@ final class LedPartitions {
                     && known.getPartition().getLeaderEpoch() == leader.getLeaderEpoch()
                 ? known
                 : new PartitionTransfers(
-                    environment, client, new TieredPartition(environment, client, leader)));
+                    environment,
+                    client,
+                    ownership,
+                    new TieredPartition(environment, client, leader)));
   }
 
   TieredPartition getOrCreatePartition(Replica leader) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectStoreTier implements StorageTier {
   private final EventLoop loop;
   private final StoreClient client;
+  private final StoreOwnership ownership;
   private final LedPartitions partitions;
   private final RemoteReader reader;
   private final TimestampLookup.Services lookupServices;
@@ -23,13 +24,15 @@ public final class ObjectStoreTier implements StorageTier {
   public ObjectStoreTier(TierEnvironment environment, ObjectStore store) {
     loop = environment.loop();
     client = new StoreClient(environment, store);
-    partitions = new LedPartitions(environment, client);
+    ownership = new StoreOwnership(environment, client);
+    ownership.scheduleCheck();
+    partitions = new LedPartitions(environment, client, ownership);
     var cache = new ObjectCache(environment, client);
     reader = new RemoteReader(cache);
     lookupServices = new TimestampLookup.Services(loop, client.getWorker(), partitions, cache);
     sweep = new TierSweep(environment, partitions);
     sweep.scheduleSweep();
-    collector = new DeletedTopicCollector(environment, client);
+    collector = new DeletedTopicCollector(environment, client, ownership);
     collector.scheduleCheck();
   }
 
@@ -79,6 +82,7 @@ public final class ObjectStoreTier implements StorageTier {
 
   @Override
   public TierStatistics collectStatistics() {
-    return client.createStatistics(sweep.getUsage(), collector.getUnknownTopicCount());
+    return client.createStatistics(
+        sweep.getUsage(), collector.getUnknownTopicCount(), ownership.getForeignClaimCount());
   }
 }

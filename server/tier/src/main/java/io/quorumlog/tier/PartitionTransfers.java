@@ -32,6 +32,7 @@ final class PartitionTransfers {
 
   private final TierEnvironment environment;
   private final StoreClient client;
+  private final StoreOwnership ownership;
   private final TieredPartition partition;
   private final ReadableLog log;
   private final ObjectCatalog catalog;
@@ -49,9 +50,14 @@ final class PartitionTransfers {
   /** When a sweep first found records that no object has, or 0. */
   private long pendingSinceNanos;
 
-  PartitionTransfers(TierEnvironment environment, StoreClient client, TieredPartition partition) {
+  PartitionTransfers(
+      TierEnvironment environment,
+      StoreClient client,
+      StoreOwnership ownership,
+      TieredPartition partition) {
     this.environment = environment;
     this.client = client;
+    this.ownership = ownership;
     this.partition = partition;
     this.log = partition.getLog();
     this.catalog = partition.getCatalog();
@@ -71,7 +77,7 @@ final class PartitionTransfers {
 
   /** Returns the offset below which {@code rules} and the verifications let local batches go. */
   long findEvictionOffset(RetentionRules rules) {
-    long limitOffset = comparisons.findEvictionLimit();
+    long limitOffset = ownership.requestOwnership() ? comparisons.findEvictionLimit() : 0;
     return rules.listEvictableSpans().stream()
         .takeWhile(span -> span.endOffset() <= limitOffset)
         .takeWhile(span -> verifiedObjects.contains(span.object()))
@@ -112,7 +118,7 @@ final class PartitionTransfers {
             onComplete.run();
           };
       if (!suspendedTasks.contains(task)
-          && (task == Task.LIST || partition.isListed())
+          && (task == Task.LIST || (partition.isListed() && ownership.requestOwnership()))
           && switch (task) {
             case LIST -> startListing(callback);
             case COMPARE ->

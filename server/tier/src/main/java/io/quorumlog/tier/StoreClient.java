@@ -87,6 +87,15 @@ final class StoreClient {
     return getClusterPrefix() + formatDirectory(id.topicId()) + id.partitionIndex() + "/";
   }
 
+  String getKeyPrefix() {
+    return store.getKeyPrefix();
+  }
+
+  /** It names its own location, so the claims in a copy of the bucket have no effect. */
+  String getClaimPrefix() {
+    return getClusterPrefix() + "owner/" + store.getBucketName() + "/" + getKeyPrefix();
+  }
+
   Worker getWorker() {
     return worker;
   }
@@ -174,14 +183,16 @@ final class StoreClient {
     }
   }
 
-  TierStatistics createStatistics(TierStatistics.Usage partitions, int unknownTopicCount) {
+  TierStatistics createStatistics(
+      TierStatistics.Usage partitions, int unknownTopicCount, int foreignClaimCount) {
     return new TierStatistics(
         Map.copyOf(requestCounts),
         Map.copyOf(failureCounts),
         uploadedBytes,
         downloadedBytes,
         partitions,
-        unknownTopicCount);
+        unknownTopicCount,
+        foreignClaimCount);
   }
 
   private void continueListing(

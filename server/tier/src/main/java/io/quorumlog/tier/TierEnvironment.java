@@ -1,7 +1,9 @@
 package io.quorumlog.tier;
 
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
@@ -17,4 +19,12 @@ public record TierEnvironment(
     ControllerSession session,
     Replicas replicas,
     LogStore store,
-    TierMemory memory) {}
+    TierMemory memory) {
+  /** Returns whether this is the active broker with the lowest id, which does the shared work. */
+  boolean isCollector() {
+    return metadata.getImage().getBrokers().stream()
+        .filter(broker -> broker.state() == BrokerRegistration.State.ACTIVE)
+        .limit(1)
+        .anyMatch(broker -> broker.brokerId() == settings.get(NodeSettings.NODE_ID));
+  }
+}

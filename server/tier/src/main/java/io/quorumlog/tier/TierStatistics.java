@@ -8,6 +8,8 @@ import java.util.Map;
  * @param partitions the sum over the partitions that it led in the last sweep
  * @param unknownTopicCount the topics in the store that neither exist nor are known to be deleted.
  *     Only the broker that collects deleted topics counts them.
+ * @param foreignClaimCount the claims by which a copy or the original of this cluster owns the
+ *     store
  */
 public record TierStatistics(
     Map<Operation, Long> requestCounts,
@@ -15,7 +17,8 @@ public record TierStatistics(
     long uploadedBytes,
     long downloadedBytes,
     Usage partitions,
-    int unknownTopicCount) {
+    int unknownTopicCount,
+    int foreignClaimCount) {
   /** A kind of request to the store. */
   public enum Operation {
     PUT,

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TierSweep {
   static final int PARTITIONS_PER_TASK = 32;
-  private static final long BARRIER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  static final long BARRIER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Removal(
       TieredPartition partition, TopicConfig config, long earliestOffset, long startOffset) {}

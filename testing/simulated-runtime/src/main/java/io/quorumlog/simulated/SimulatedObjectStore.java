@@ -56,6 +56,7 @@ public final class SimulatedObjectStore {
   private BiPredicate<Operation, String> holdFilter = (_, _) -> false;
   private Runnable deletionListener = () -> {};
   private double faultProbability;
+  private String bucketName = "records";
 
   public SimulatedObjectStore(Simulator simulator) {
     this.simulator = simulator;
@@ -65,6 +66,11 @@ public final class SimulatedObjectStore {
   /** Returns a client whose callbacks run on {@code loop}. */
   public ObjectStore connectClient(EventLoop loop) {
     return new Client(loop);
+  }
+
+  /** Acts like a copy of all objects to another bucket, which every client then uses. */
+  public void setBucketName(String bucketName) {
+    this.bucketName = bucketName;
   }
 
   /** Sets the share of the requests that fail, hang or are corrupted. */
@@ -164,6 +170,16 @@ public final class SimulatedObjectStore {
 
     Client(EventLoop loop) {
       this.loop = loop;
+    }
+
+    @Override
+    public String getBucketName() {
+      return bucketName;
+    }
+
+    @Override
+    public String getKeyPrefix() {
+      return "";
     }
 
     @Override

@@ -40,5 +40,9 @@ final class TierMetrics {
         "tier_unknown_topics",
         "Topics in the store that neither exist nor are known to be deleted.",
         statistics.unknownTopicCount());
+    metrics.addGauge(
+        "tier_foreign_claims",
+        "Claims of a copy or the original of this cluster, which stop uploads and deletions.",
+        statistics.foreignClaimCount());
   }
 }

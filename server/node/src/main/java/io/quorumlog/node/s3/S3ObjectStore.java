@@ -61,6 +61,16 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getBucketName() {
+    return config.bucket();
+  }
+
+  @Override
+  public String getKeyPrefix() {
+    return config.prefix();
+  }
+
+  @Override
   public void putObject(
       String key, List<ByteBuffer> parts, Runnable onSuccess, Consumer<IOException> onFailure) {
     runRequest(

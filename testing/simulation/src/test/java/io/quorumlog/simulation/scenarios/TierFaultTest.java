@@ -310,6 +310,7 @@ class TierFaultTest {
     nodes.forEach(
         node -> node.getMachine().getDisk().restoreSnapshot(snapshots.get(nodes.indexOf(node))));
     scenario.cluster.resetImage();
+    tier.removeClaims();
     scenario.startStoppedNodes();
     scenario.waitUntilConverged();
     assertThat(scenario.getState().leaderEpoch()).isEqualTo(lostEpoch);
@@ -361,7 +362,7 @@ class TierFaultTest {
     scenario.cluster.waitUntil(
         "the objects are gone", () -> store.listKeys(tier.remote.prefix()).isEmpty());
     scenario.runForMillis(10_000);
-    assertThat(store.getObjects()).containsOnlyKeys(unknownKey);
+    assertThat(store.getObjects()).containsOnlyKeys(unknownKey, tier.listClaims().getFirst());
     assertThat(tier.getStatistics(1).unknownTopicCount()).isOne();
   }
 

@@ -104,6 +104,15 @@ final class TierScenario {
     assertThat(scenario.waitForLeader()).isEqualTo(brokerIds[0]);
   }
 
+  List<String> listClaims() {
+    return store.getObjects().keySet().stream().filter(key -> key.contains("/owner/")).toList();
+  }
+
+  /** The operator's step that lets a restored or moved cluster take over the bucket. */
+  void removeClaims() {
+    listClaims().forEach(store.getObjects()::remove);
+  }
+
   TierStatistics getStatistics(int brokerId) {
     return Objects.requireNonNull(
         Objects.requireNonNull(scenario.cluster.getBroker(brokerId).findBrokerNode())
