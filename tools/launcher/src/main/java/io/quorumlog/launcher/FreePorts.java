@@ -12,8 +12,11 @@ import java.util.stream.IntStream;
  * QUORUMLOG_TEMPORARY_PORTS, because a stopped node's port looks free.
  */
 public final class FreePorts {
-  /** Below the ephemeral range, so that no outbound connection takes the port of a stopped node. */
-  private static final String DEFAULT_RANGE = "10000-19000";
+  /**
+   * Below the ephemeral range, which can start at 16384, so that no outbound connection takes a
+   * port.
+   */
+  private static final String DEFAULT_RANGE = "10000-16000";
 
   private static final int MAX_ATTEMPT_COUNT = 100;
 
