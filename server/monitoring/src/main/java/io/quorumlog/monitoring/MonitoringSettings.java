@@ -11,7 +11,7 @@ public final class MonitoringSettings {
           "http.listener",
           "127.0.0.1:0",
           HttpAddress::parse,
-          "The host:port of the unauthenticated HTTP endpoints. Port 0 is any free port, and first-last the first free one of a range.");
+          "The host:port of the HTTP endpoints. Port 0 is any free port, and first-last the first free one of a range.");
 
   public static final List<Setting<?>> ALL = List.of(HTTP_LISTENER);
 

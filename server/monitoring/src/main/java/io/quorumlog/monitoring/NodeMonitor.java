@@ -29,11 +29,13 @@ public final class NodeMonitor {
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeMonitor.class);
 
+  private final SystemRuntime runtime;
   private final Settings settings;
   private final Map<String, RequestHandler> handlersByPath;
 
   /** Attaches to {@code node}, whose event loops must not have started. */
   public NodeMonitor(Node node, SystemRuntime runtime, Settings settings) {
+    this.runtime = runtime;
     this.settings = settings;
     handlersByPath =
         node instanceof BrokerNode broker
@@ -46,7 +48,13 @@ public final class NodeMonitor {
    */
   public void startServing() {
     String url =
-        HttpEndpoints.startServer(settings.get(MonitoringSettings.HTTP_LISTENER), handlersByPath);
+        HttpEndpoints.startServer(
+            settings.get(MonitoringSettings.HTTP_LISTENER),
+            handlersByPath,
+            new HttpEndpoints.Security(
+                runtime.getSecurity().findHttpTls(),
+                runtime.getSecurity()::getHttpPasswords,
+                () -> runtime.countEvent("security.http_request_denied")));
     LOG.info("Serving HTTP at {}", url);
     try {
       writeUrlFile(Path.of(settings.get(NodeSettings.LOG_DIRS), URL_FILE_NAME), url);

@@ -163,7 +163,8 @@ class DashboardScaleTest {
             Map.of(),
             changes);
     handlers.put("/balancer.json", _ -> Response.ofJson(balancer));
-    return HttpEndpoints.startServer(HttpAddress.parse("127.0.0.1:0"), handlers);
+    return HttpEndpoints.startServer(
+        HttpAddress.parse("127.0.0.1:0"), handlers, HttpEndpoints.Security.OPEN);
   }
 
   private static DashboardView createView(ClusterImage image) {

@@ -7,14 +7,12 @@ import io.quorumlog.metadata.LeaderlessSummary;
 import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URLConnection;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Reads from the controllers' dashboards why partitions have no leader. */
 public final class LeaderlessProbe {
-  private static final int TIMEOUT_MILLIS = 2000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private LeaderlessProbe() {}
 
@@ -26,7 +24,7 @@ public final class LeaderlessProbe {
     JsonNode latest = null;
     for (NodeEntry node : directory.readManifest().listNodes(NodeRole.CONTROLLER)) {
       JsonNode health =
-          processes.isRunning(node) ? fetchHealth(mapper, directory.readHttpUrl(node.id())) : null;
+          processes.isRunning(node) ? fetchHealth(mapper, directory, node.id()) : null;
       if (health != null && (latest == null || getOffset(health) > getOffset(latest))) {
         latest = health;
       }
@@ -36,19 +34,15 @@ public final class LeaderlessProbe {
         : mapper.treeToValue(latest.get("leaderless"), LeaderlessSummary.class);
   }
 
-  private static @Nullable JsonNode fetchHealth(ObjectMapper mapper, @Nullable String baseUrl) {
-    if (baseUrl == null) {
-      return null;
-    }
+  private static @Nullable JsonNode fetchHealth(
+      ObjectMapper mapper, ClusterDirectory directory, int nodeId) {
     try {
-      URLConnection connection =
-          URI.create(baseUrl)
-              .resolve("/dashboard.json?lag=false")
-              .toURL()
-              .openConnection(Proxy.NO_PROXY);
-      connection.setConnectTimeout(TIMEOUT_MILLIS);
-      connection.setReadTimeout(TIMEOUT_MILLIS);
-      try (InputStream body = connection.getInputStream()) {
+      NodeHttpClient client = NodeHttpClient.findForNode(directory, nodeId);
+      if (client == null) {
+        return null;
+      }
+      try (InputStream body =
+          client.openConnection("/dashboard.json?lag=false", TIMEOUT).getInputStream()) {
         return mapper.readTree(body).get("health");
       }
     } catch (IOException _) {

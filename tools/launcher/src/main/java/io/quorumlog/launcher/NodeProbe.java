@@ -11,8 +11,6 @@ import io.quorumlog.node.NodeRole;
 import java.io.File;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -100,16 +98,12 @@ public final class NodeProbe {
 
   private static boolean reportsReadiness(ClusterDirectory directory, NodeEntry node) {
     try {
-      String baseUrl = directory.readHttpUrl(node.id());
-      if (baseUrl == null) {
+      NodeHttpClient client = NodeHttpClient.findForNode(directory, node.id());
+      if (client == null) {
         return false;
       }
-      var connection =
-          (HttpURLConnection)
-              URI.create(baseUrl).resolve("/health/ready").toURL().openConnection(Proxy.NO_PROXY);
+      HttpURLConnection connection = client.openConnection("/health/ready", TIMEOUT);
       try {
-        connection.setConnectTimeout(Math.toIntExact(TIMEOUT.toMillis()));
-        connection.setReadTimeout(Math.toIntExact(TIMEOUT.toMillis()));
         // An operator needs running brokers to recover a partition or to free disk space.
         return connection.getResponseCode() == HttpURLConnection.HTTP_OK
             || (connection.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE

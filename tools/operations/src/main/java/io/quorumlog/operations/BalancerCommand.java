@@ -5,14 +5,13 @@ import io.quorumlog.controller.balancer.BalancerStatus;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.JsonFiles;
+import io.quorumlog.launcher.NodeHttpClient;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.Proxy;
-import java.net.URI;
-import java.net.URLConnection;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -28,7 +27,7 @@ import picocli.CommandLine.Option;
     name = "balancer",
     description = "Shows what the balancer has moved and why, and pauses or resumes it.")
 public final class BalancerCommand {
-  private static final int TIMEOUT_MILLIS = 5000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_PRINTED_CHANGE_COUNT = 20;
 
   @Command(
@@ -48,14 +47,26 @@ public final class BalancerCommand {
               description =
                   "The controllers' HTTP addresses, such as http://ctl-1:9400, in place of --dir.")
           @Nullable List<String> controllerUrls,
+      @Option(
+              names = "--password-file",
+              paramLabel = "FILE",
+              description =
+                  "With --controller-url, a file whose first line is a password of http.password.file.")
+          @Nullable Path passwordFile,
+      @Option(
+              names = "--ca-file",
+              paramLabel = "FILE",
+              description =
+                  "With --controller-url, the trusted certificates as PEM, in place of the JDK's.")
+          @Nullable Path authoritiesFile,
       @Option(names = "--json", description = "Prints JSON, with the last 200 moves.")
           boolean printsJson)
       throws IOException {
     BalancerStatus status =
         fetchStatus(
             controllerUrls != null
-                ? controllerUrls
-                : listControllerUrls(new ClusterDirectory(directory)));
+                ? createClients(controllerUrls, passwordFile, authoritiesFile)
+                : listControllerClients(new ClusterDirectory(directory)));
     System.out.println(printsJson ? JsonFiles.formatValue(status) : formatStatus(status));
     return 0;
   }
@@ -79,33 +90,39 @@ public final class BalancerCommand {
     return 0;
   }
 
-  private static List<String> listControllerUrls(ClusterDirectory directory) throws IOException {
-    List<String> urls = new ArrayList<>();
+  private static List<NodeHttpClient> createClients(
+      List<String> urls, @Nullable Path passwordFile, @Nullable Path authoritiesFile)
+      throws IOException {
+    List<NodeHttpClient> clients = new ArrayList<>();
+    for (String url : urls) {
+      clients.add(NodeHttpClient.createForUrl(url, passwordFile, authoritiesFile));
+    }
+    return clients;
+  }
+
+  private static List<NodeHttpClient> listControllerClients(ClusterDirectory directory)
+      throws IOException {
+    List<NodeHttpClient> clients = new ArrayList<>();
     for (NodeEntry node : directory.readManifest().listNodes(NodeRole.CONTROLLER)) {
-      String url = directory.readHttpUrl(node.id());
-      if (url != null) {
-        urls.add(url);
+      NodeHttpClient client = NodeHttpClient.findForNode(directory, node.id());
+      if (client != null) {
+        clients.add(client);
       }
     }
-    return urls;
+    return clients;
   }
 
   /** Returns the status of the active controller. */
-  private static BalancerStatus fetchStatus(List<String> urls) {
+  private static BalancerStatus fetchStatus(List<NodeHttpClient> clients) {
     List<String> failures = new ArrayList<>();
-    for (String url : urls) {
-      try {
-        URLConnection connection =
-            URI.create(url).resolve("/balancer.json").toURL().openConnection(Proxy.NO_PROXY);
-        connection.setConnectTimeout(TIMEOUT_MILLIS);
-        connection.setReadTimeout(TIMEOUT_MILLIS);
-        try (InputStream body = connection.getInputStream()) {
-          BalancerStatus status = JsonFiles.createMapper().readValue(body, BalancerStatus.class);
-          if (status.state() != BalancerStatus.State.STANDBY) {
-            return status;
-          }
-          failures.add(url + " is a standby");
+    for (NodeHttpClient client : clients) {
+      String url = client.getBaseUrl();
+      try (InputStream body = client.openConnection("/balancer.json", TIMEOUT).getInputStream()) {
+        BalancerStatus status = JsonFiles.createMapper().readValue(body, BalancerStatus.class);
+        if (status.state() != BalancerStatus.State.STANDBY) {
+          return status;
         }
+        failures.add(url + " is a standby");
       } catch (IOException | IllegalArgumentException e) {
         failures.add("%s: %s".formatted(url, e.getMessage()));
       }

@@ -112,9 +112,24 @@ public final class NodeSettings {
           NodeSettings::parseSecurityProtocols,
           "NAME:PROTOCOL for each listener that is not named after its protocol: PLAINTEXT, SSL, SASL_PLAINTEXT or SASL_SSL.");
 
+  public static final Setting<Boolean> HTTP_TLS =
+      Setting.ofBoolean(
+          "http.tls.enable",
+          false,
+          "Whether the HTTP endpoints use TLS, with the ssl.* keys or those after listener.name.http.");
+
+  public static final Setting<String> HTTP_PASSWORD_FILE =
+      Setting.ofString(
+          "http.password.file",
+          "",
+          "The file with the passwords of the HTTP endpoints, one per line. Empty disables their authentication.");
+
   /** The keys of both roles that secure their connections. */
   public static final List<Setting<?>> SECURITY_SETTINGS =
-      Stream.concat(Stream.of(SECRET_FILE, SECURITY_PROTOCOLS), TlsSettings.ALL.stream()).toList();
+      Stream.concat(
+              Stream.of(SECRET_FILE, SECURITY_PROTOCOLS, HTTP_TLS, HTTP_PASSWORD_FILE),
+              TlsSettings.ALL.stream())
+          .toList();
 
   /** The keys that a running node reads again, with the files that they name. */
   public static final List<Setting<?>> RELOADABLE_SETTINGS =

@@ -3,6 +3,9 @@ package io.quorumlog.monitoring.http;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import java.io.IOException;
@@ -20,7 +23,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +35,9 @@ public final class HttpEndpoints {
   private static final Logger LOG = LoggerFactory.getLogger(HttpEndpoints.class);
   private static final int THREAD_COUNT = 8;
 
+  /** These paths need no password, so that probes work. Their responses name no topic or group. */
+  public static final String HEALTH_PATH_PREFIX = "/health/";
+
   /**
    * The names by which a loopback listener may be addressed. Any other could belong to a web page
    * that has pointed its own name at this machine (DNS rebinding).
@@ -36,21 +45,31 @@ public final class HttpEndpoints {
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?", Pattern.CASE_INSENSITIVE);
 
-  private final Map<String, RequestHandler> handlersByPath;
-  private final boolean isLoopback;
+  /** Without {@code tls} the server uses plain HTTP, and without passwords it serves everyone. */
+  public record Security(
+      @Nullable SSLContext tls, Supplier<List<String>> passwords, Runnable denialListener) {
+    public static final Security OPEN = new Security(null, List::of, () -> {});
+  }
 
-  private HttpEndpoints(Map<String, RequestHandler> handlersByPath, boolean isLoopback) {
+  private final Map<String, RequestHandler> handlersByPath;
+  private final boolean requiresLoopbackHost;
+  private final Security security;
+
+  private HttpEndpoints(
+      Map<String, RequestHandler> handlersByPath, boolean requiresLoopbackHost, Security security) {
+    this.security = security;
     this.handlersByPath = handlersByPath;
-    this.isLoopback = isLoopback;
+    this.requiresLoopbackHost = requiresLoopbackHost;
   }
 
   /**
    * Starts serving, and returns the base URL.
    *
-   * @throws StartupException if no port of {@code address} can be bound
+   * @throws StartupException if no port of {@code address} can be bound, or passwords would cross
+   *     the network unencrypted
    */
   public static String startServer(
-      HttpAddress address, Map<String, RequestHandler> handlersByPath) {
+      HttpAddress address, Map<String, RequestHandler> handlersByPath, Security security) {
     // The JDK's server takes its limits from properties. They keep clients from using up the node's
     // descriptors.
     System.setProperty("jdk.httpserver.maxConnections", "64");
@@ -58,7 +77,8 @@ public final class HttpEndpoints {
     System.setProperty("sun.net.httpserver.maxRspTime", "30");
     System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
     System.setProperty("sun.net.httpserver.nodelay", "true");
-    HttpServer server = bindServer(address);
+    SSLContext tls = security.tls;
+    HttpServer server = bindServer(address, tls);
     var executor =
         new ThreadPoolExecutor(
             THREAD_COUNT,
@@ -70,15 +90,27 @@ public final class HttpEndpoints {
     executor.allowCoreThreadTimeOut(true);
     server.setExecutor(executor);
     boolean isLoopback = server.getAddress().getAddress().isLoopbackAddress();
-    server.createContext("/", new HttpEndpoints(handlersByPath, isLoopback)::handleExchange);
+    if (tls == null && !isLoopback && !security.passwords.get().isEmpty()) {
+      throw new StartupException(
+          "with http.password.file, passwords would reach %s unencrypted: set http.tls.enable=true, or a loopback http.listener"
+              .formatted(address.host()));
+    }
+    // With TLS, a browser refuses a rebound name, which the certificate lacks.
+    server.createContext(
+        "/",
+        new HttpEndpoints(handlersByPath, isLoopback && tls == null, security)::handleExchange);
     server.start();
-    return "http://" + new Endpoint(address.host(), server.getAddress().getPort());
+    return (tls == null ? "http://" : "https://")
+        + new Endpoint(address.host(), server.getAddress().getPort());
   }
 
-  private static HttpServer bindServer(HttpAddress address) {
+  private static HttpServer bindServer(HttpAddress address, @Nullable SSLContext tls) {
     for (int port = address.firstPort(); ; port++) {
       try {
-        return HttpServer.create(new InetSocketAddress(address.host(), port), 0);
+        var socketAddress = new InetSocketAddress(address.host(), port);
+        return tls == null
+            ? HttpServer.create(socketAddress, 0)
+            : createTlsServer(socketAddress, tls);
       } catch (IOException e) {
         if (port == address.lastPort() || !(e instanceof BindException)) {
           throw new StartupException(
@@ -88,6 +120,19 @@ public final class HttpEndpoints {
         }
       }
     }
+  }
+
+  private static HttpServer createTlsServer(InetSocketAddress address, SSLContext tls)
+      throws IOException {
+    HttpsServer server = HttpsServer.create(address, 0);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(tls) {
+          @Override
+          public void configure(HttpsParameters parameters) {
+            // The engine already has the protocols and cipher suites of the ssl.* keys.
+          }
+        });
+    return server;
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
@@ -119,7 +164,7 @@ public final class HttpEndpoints {
 
   private Response createResponse(HttpExchange exchange) {
     String host = exchange.getRequestHeaders().getFirst("Host");
-    if (isLoopback && host != null && !LOOPBACK_HOST.matcher(host).matches()) {
+    if (requiresLoopbackHost && host != null && !LOOPBACK_HOST.matcher(host).matches()) {
       return Response.ofText(
           403, "http.listener is a loopback address: use localhost or 127.0.0.1 as the host");
     }
@@ -127,6 +172,15 @@ public final class HttpEndpoints {
       return Response.ofText(405, "only GET and HEAD are supported");
     }
     String path = exchange.getRequestURI().getPath();
+    List<String> passwords = security.passwords.get();
+    if (!passwords.isEmpty()
+        && !path.startsWith(HEALTH_PATH_PREFIX)
+        && !HttpPasswords.matchesAny(
+            exchange.getRequestHeaders().getFirst("Authorization"), passwords)) {
+      security.denialListener.run();
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Quorumlog\"");
+      return Response.ofText(401, "this path needs a password of http.password.file");
+    }
     RequestHandler handler = handlersByPath.get(path);
     if (handler == null) {
       return Response.ofText(

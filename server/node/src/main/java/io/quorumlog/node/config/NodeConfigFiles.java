@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class NodeConfigFiles {
   private static final List<Setting<String>> FILE_SETTINGS =
       List.of(
-          NodeSettings.SECRET_FILE, TlsSettings.KEYSTORE_LOCATION, TlsSettings.TRUSTSTORE_LOCATION);
+          NodeSettings.SECRET_FILE,
+          NodeSettings.HTTP_PASSWORD_FILE,
+          TlsSettings.KEYSTORE_LOCATION,
+          TlsSettings.TRUSTSTORE_LOCATION);
 
   private NodeConfigFiles() {}
 

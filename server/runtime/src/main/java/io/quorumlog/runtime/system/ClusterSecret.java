@@ -44,10 +44,13 @@ public final class ClusterSecret {
    * @throws StartupException if the file is unreadable, not private, or has no valid secrets
    */
   public static List<String> readTexts(Path file) {
+    return readTexts(file, "the cluster secret file");
+  }
+
+  /** Like {@link #readTexts(Path)}, for a file that error messages call {@code description}. */
+  public static List<String> readTexts(Path file, String description) {
     List<String> texts =
-        new String(
-                SecretFiles.readPrivateFile(file, "the cluster secret file"),
-                StandardCharsets.UTF_8)
+        new String(SecretFiles.readPrivateFile(file, description), StandardCharsets.UTF_8)
             .replace("\uFEFF", "")
             .lines()
             .map(String::strip)
@@ -55,8 +58,8 @@ public final class ClusterSecret {
             .toList();
     if (texts.isEmpty() || texts.stream().anyMatch(text -> text.length() < MIN_LENGTH)) {
       throw new StartupException(
-          "the cluster secret file %s must have one secret of at least %d random characters per line; 'quorumlog create-secret FILE' writes one"
-              .formatted(file, MIN_LENGTH));
+          "%s %s must have one secret of at least %d random characters per line; 'quorumlog create-secret FILE' writes one"
+              .formatted(description, file, MIN_LENGTH));
     }
     return texts;
   }

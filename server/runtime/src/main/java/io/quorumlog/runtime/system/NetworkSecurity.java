@@ -5,15 +5,20 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The secrets and certificates with which a node authenticates and encrypts its connections. */
@@ -27,7 +32,10 @@ public final class NetworkSecurity {
 
   /** What the files held when they were last read. */
   private record Credentials(
-      List<ClusterSecret> secrets, Map<String, TlsContext> tlsByListenerName) {}
+      List<ClusterSecret> secrets,
+      Map<String, TlsContext> tlsByListenerName,
+      String httpPasswordFile,
+      List<String> httpPasswords) {}
 
   final int nodeId;
 
@@ -55,7 +63,8 @@ public final class NetworkSecurity {
         nodeId,
         advertisedEndpoint,
         NodeSettings.INTERNAL_LISTENER,
-        new Credentials(secretTexts.stream().map(ClusterSecret::new).toList(), Map.of()));
+        new Credentials(
+            secretTexts.stream().map(ClusterSecret::new).toList(), Map.of(), "", List.of()));
   }
 
   /**
@@ -73,11 +82,14 @@ public final class NetworkSecurity {
     if (NodeSettings.usesTlsBetweenNodes(settings)) {
       tlsListenerNames.add(internalListenerName);
     }
+    if (settings.get(NodeSettings.HTTP_TLS)) {
+      tlsListenerNames.add(TlsContext.HTTP_LISTENER_NAME);
+    }
     return new NetworkSecurity(
         settings.get(NodeSettings.NODE_ID),
         NodeSettings.getAdvertisedEndpoint(settings, internalListenerName),
         internalListenerName,
-        readCredentials(settings, tlsListenerNames));
+        readCredentials(settings, tlsListenerNames, settings.get(NodeSettings.HTTP_PASSWORD_FILE)));
   }
 
   /**
@@ -87,7 +99,9 @@ public final class NetworkSecurity {
    *     replace a valid one, in which case nothing has changed
    */
   public void reloadFiles(Settings settings) {
-    Credentials reloaded = readCredentials(settings, credentials.tlsByListenerName.keySet());
+    Credentials reloaded =
+        readCredentials(
+            settings, credentials.tlsByListenerName.keySet(), credentials.httpPasswordFile);
     Instant now = Instant.now();
     reloaded.tlsByListenerName.forEach(
         (name, tls) -> {
@@ -104,6 +118,27 @@ public final class NetworkSecurity {
     return credentials.tlsByListenerName.values().stream()
         .flatMap(tls -> tls.getExpiries().stream())
         .toList();
+  }
+
+  /** Returns the current passwords of the HTTP endpoints, or none if they need none. */
+  public List<String> getHttpPasswords() {
+    return credentials.httpPasswords;
+  }
+
+  /** Returns a context that follows reloads, or null if the HTTP endpoints do not use TLS. */
+  public @Nullable SSLContext findHttpTls() {
+    if (!credentials.tlsByListenerName.containsKey(TlsContext.HTTP_LISTENER_NAME)) {
+      return null;
+    }
+    Supplier<TlsContext> tls = getListenerTls(TlsContext.HTTP_LISTENER_NAME);
+    return new DelegatingSslContext(() -> tls.get().createServerEngine());
+  }
+
+  /** Returns the certificates in the key store of the HTTP endpoints of a node. */
+  public static List<X509Certificate> readHttpCertificates(Settings settings)
+      throws IOException, GeneralSecurityException {
+    return TlsContext.readOwnCertificates(
+        settings.applyListenerOverrides(TlsContext.HTTP_LISTENER_NAME));
   }
 
   /** The node proves the first one when it connects, and accepts any. */
@@ -124,13 +159,25 @@ public final class NetworkSecurity {
     return () -> Objects.requireNonNull(credentials.tlsByListenerName.get(listenerName));
   }
 
-  private static Credentials readCredentials(Settings settings, Collection<String> listenerNames) {
+  private static Credentials readCredentials(
+      Settings settings, Collection<String> listenerNames, String httpPasswordFile) {
     Map<String, TlsContext> tlsByListenerName = new TreeMap<>();
     listenerNames.forEach(name -> tlsByListenerName.put(name, new TlsContext(settings, name)));
+    List<String> secretTexts =
+        ClusterSecret.readTexts(Path.of(settings.get(NodeSettings.SECRET_FILE)));
+    List<String> httpPasswords =
+        httpPasswordFile.isEmpty()
+            ? List.of()
+            : ClusterSecret.readTexts(
+                Path.of(httpPasswordFile), NodeSettings.HTTP_PASSWORD_FILE.key());
+    if (!Collections.disjoint(secretTexts, httpPasswords)) {
+      throw new StartupException(
+          "http.password.file holds the cluster secret, which would let its readers act as nodes: write another file with 'quorumlog create-secret FILE'");
+    }
     return new Credentials(
-        ClusterSecret.readTexts(Path.of(settings.get(NodeSettings.SECRET_FILE))).stream()
-            .map(ClusterSecret::new)
-            .toList(),
-        tlsByListenerName);
+        secretTexts.stream().map(ClusterSecret::new).toList(),
+        tlsByListenerName,
+        httpPasswordFile,
+        httpPasswords);
   }
 }

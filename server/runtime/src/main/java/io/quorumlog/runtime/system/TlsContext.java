@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
@@ -41,6 +42,7 @@ import javax.crypto.EncryptedPrivateKeyInfo;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,9 @@ import org.jspecify.annotations.Nullable;
  * with the JDK (journal/client-security.md).
  */
 final class TlsContext {
+  /** In lower case, so that no client listener has it. Its clients present no certificate. */
+  static final String HTTP_LISTENER_NAME = "http";
+
   /** A peer that does not read must not keep a closed connection's buffers. */
   private static final long CLOSE_TIMEOUT_MILLIS = 100;
 
@@ -74,11 +79,13 @@ final class TlsContext {
     ClientAuth clientAuth =
         isForNodes
             ? ClientAuth.REQUIRE
-            : switch (settings.get(TlsSettings.CLIENT_AUTH)) {
-              case REQUIRED -> ClientAuth.REQUIRE;
-              case REQUESTED -> ClientAuth.OPTIONAL;
-              case NONE -> ClientAuth.NONE;
-            };
+            : listenerName.equals(HTTP_LISTENER_NAME)
+                ? ClientAuth.NONE
+                : switch (settings.get(TlsSettings.CLIENT_AUTH)) {
+                  case REQUIRED -> ClientAuth.REQUIRE;
+                  case REQUESTED -> ClientAuth.OPTIONAL;
+                  case NONE -> ClientAuth.NONE;
+                };
     // The JDK's default trust store would accept a certificate of any public authority.
     if (clientAuth != ClientAuth.NONE && !hasTrustStore(settings)) {
       throw new StartupException(
@@ -125,6 +132,10 @@ final class TlsContext {
       }
     }
     return null;
+  }
+
+  SSLEngine createServerEngine() {
+    return serverContext.newEngine(ByteBufAllocator.DEFAULT);
   }
 
   void secureAcceptedChannel(Channel channel, Executor handshakeExecutor) {
@@ -176,7 +187,7 @@ final class TlsContext {
         .ifPresent(notAfter -> expiries.add(new CertificateExpiry(listenerName, store, notAfter)));
   }
 
-  private static List<X509Certificate> readOwnCertificates(Settings settings)
+  static List<X509Certificate> readOwnCertificates(Settings settings)
       throws IOException, GeneralSecurityException {
     return readCertificates(
         settings.get(TlsSettings.KEYSTORE_LOCATION),
