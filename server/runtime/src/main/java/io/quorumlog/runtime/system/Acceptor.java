@@ -139,6 +139,7 @@ final class Acceptor {
                             .secureAcceptedChannel(channel, loop.runtime.getClientTlsExecutor());
                       }
                     }));
+    Transport.limitSegmentSize(listener);
     listener.pipeline().addFirst(new AcceptPacer(binding.loop));
     loop.runtime.getWatchdog().watchListener(listener);
     listener.config().setAutoRead(true);

@@ -13,6 +13,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.util.Map;
 import jdk.net.ExtendedSocketOptions;
 
@@ -24,6 +25,23 @@ enum Transport {
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
   private static final int KEEPALIVE_PROBE_COUNT = 12;
   private static final long MAX_UNSENT_KERNEL_BYTES = 256 << 10;
+
+  /** Half of the Java producer's default receive buffer, and more than a jumbo frame. */
+  private static final int MAX_CLIENT_SEGMENT_BYTES = 16_000;
+
+  private static final ChannelOption<Integer> TCP_MAXSEG =
+      new IntegerUnixChannelOption("TCP_MAXSEG", /* level= */ 6, /* optname= */ 2);
+
+  /**
+   * Keeps the segments of the connections that {@code listener} accepts below a client's receive
+   * window. With a loopback's MTU, that window can stay just below one segment, and Linux then
+   * sends only when its persist timer fires, every 200 ms (journal/failover-waits.md).
+   */
+  static void limitSegmentSize(Channel listener) {
+    if (listener instanceof EpollServerSocketChannel) {
+      listener.config().setOption(TCP_MAXSEG, MAX_CLIENT_SEGMENT_BYTES);
+    }
+  }
 
   /**
    * Keeps the kernel from buffering megabytes for a peer that does not read them. That memory is

@@ -12,6 +12,13 @@ import io.quorumlog.runtime.EventLoop;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -68,6 +75,27 @@ class ClientInputTest {
       socket.close();
     }
     runtime.close();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void announcesSegmentsThatFitTwiceIntoADefaultProducersReceiveBuffer() throws Exception {
+    var group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    try {
+      var client =
+          (EpollSocketChannel)
+              new Bootstrap()
+                  .group(group)
+                  .channel(EpollSocketChannel.class)
+                  .handler(new ChannelInboundHandlerAdapter())
+                  .connect(endpoint.host(), endpoint.port())
+                  .sync()
+                  .channel();
+
+      assertThat(client.tcpInfo().sndMss()).isLessThan(32_768 / 2);
+    } finally {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
   }
 
   @Test
