@@ -12,6 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
@@ -31,9 +33,7 @@ class FetchCoalescingTest extends FetchFixture {
     broker.runForMillis(50);
     assertThat(earlierFetch.isAnswered()).isFalse();
 
-    var query =
-        consumer.sendRequest(
-            new OffsetForLeaderEpochRequestData(), 4, OffsetForLeaderEpochResponseData.class);
+    var query = sendEpochQuery(consumer);
     broker.runForMillis(20);
     assertThat(query.isAnswered()).isTrue();
 
@@ -44,6 +44,36 @@ class FetchCoalescingTest extends FetchFixture {
     var laterFetch = consumer.sendRequest(request, 16, FetchResponseData.class);
     broker.runForMillis(100);
     assertThat(laterFetch.isAnswered()).isFalse();
+  }
+
+  @Test
+  void answersTheFirstFetchAfterAnEpochQueryAlsoBehindAnotherRequest() {
+    TestClient consumer = broker.connectClient();
+    sendEpochQuery(consumer);
+    consumer.sendRequest(new ApiVersionsRequestData(), 0, ApiVersionsResponseData.class);
+    var fetch =
+        consumer.sendRequest(createFetch(TOPIC, createPosition(0, 0)), 16, FetchResponseData.class);
+    broker.runForMillis(50);
+
+    assertThat(fetch.isAnswered()).isTrue();
+  }
+
+  @Test
+  void doesNotDelayAnEpochQueryThatArrivedBeforeTheFetchStarted() {
+    TestClient consumer = broker.connectClient();
+    var request = createFetch(TOPIC, createPosition(0, 0));
+    consumer.sendRequest(request, 16, FetchResponseData.class);
+    consumer.sendRequest(request, 16, FetchResponseData.class);
+    var query = sendEpochQuery(consumer);
+    broker.runForMillis(50);
+
+    assertThat(query.isAnswered()).isTrue();
+  }
+
+  private static TestClient.Call<OffsetForLeaderEpochResponseData> sendEpochQuery(
+      TestClient consumer) {
+    return consumer.sendRequest(
+        new OffsetForLeaderEpochRequestData(), 4, OffsetForLeaderEpochResponseData.class);
   }
 
   @Test

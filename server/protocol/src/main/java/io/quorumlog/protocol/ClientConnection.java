@@ -131,10 +131,8 @@ final class ClientConnection implements ConnectionHandler {
         return;
       }
     }
-    short apiKeyId = RequestOrder.getApiKeyId(frame);
     ClientRequest previous = inFlightRequests.peekLast();
-    if (previous != null
-        && (apiKeyId == ApiKeys.OFFSET_FOR_LEADER_EPOCH.id || apiKeyId == ApiKeys.METADATA.id)) {
+    if (previous != null && RequestOrder.isLeaderQuery(frame)) {
       previous.handleLeaderQuery();
     }
     if (order.canStartNow(frame) && admitOrThrottle(frame)) {
@@ -143,6 +141,10 @@ final class ClientConnection implements ConnectionHandler {
       order.deferFrame(frame);
       handleBufferChange();
     }
+  }
+
+  boolean hasWaitingLeaderQuery() {
+    return order.hasWaitingLeaderQuery();
   }
 
   /** Returns whether the client's quota admits {@code frame}. If not, reading is suspended. */
@@ -465,7 +467,7 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   private void closeAfterBootstrap() {
-    if (inFlightRequests.isEmpty()) {
+    if (inFlightRequests.isEmpty() && profile.isRedundantAfterBootstrap()) {
       close();
     }
   }
@@ -548,10 +550,10 @@ final class ClientConnection implements ConnectionHandler {
             server.getApiStatistics(apiKey),
             decoded.header(),
             decoded.heapBytes(),
-            profile.wasLastRequestEpochQuery());
+            profile.hasEpochQuerySinceFetch());
     profile.recordRequest(decoded.header());
     cancelBootstrapTimer();
-    if (profile.isRedundantAfterBootstrap()) {
+    if (profile.isBootstrapConnection()) {
       bootstrapTimer = server.getLoop().schedule(BOOTSTRAP_IDLE_NANOS, this::closeAfterBootstrap);
     }
     inFlightRequestBytes += request.heapBytes;

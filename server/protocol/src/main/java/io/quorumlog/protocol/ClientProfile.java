@@ -15,14 +15,21 @@ final class ClientProfile {
           ApiKeys.FIND_COORDINATOR,
           ApiKeys.GET_TELEMETRY_SUBSCRIPTIONS);
 
+  /**
+   * A Java client numbers the requests of all its connections with one counter, and opens up to two
+   * bootstrap connections with its first requests. Any later connection has a higher first id, so a
+   * client that stays idle is not disconnected repeatedly.
+   */
+  private static final int MAX_BOOTSTRAP_CORRELATION_ID = 7;
+
   /** The identity in the last request that asked for it. */
   @Nullable ClientIdentity identity;
 
   private final WrittenTopics writtenTopics;
   private ClientBehavior behavior = ClientBehavior.UNNAMED;
-  private boolean lastRequestWasEpochQuery;
+  private boolean hasEpochQuerySinceFetch;
 
-  /** Whether this is the client's first connection, and has carried only bootstrap requests. */
+  /** Whether this is one of the client's first connections, with only bootstrap requests. */
   private boolean isBootstrapConnection;
 
   private long requestCount;
@@ -37,17 +44,25 @@ final class ClientProfile {
     if (apiKey == ApiKeys.PRODUCE) {
       behavior = behavior.identifyProducer(header);
     }
-    lastRequestWasEpochQuery = apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH;
+    hasEpochQuerySinceFetch =
+        apiKey == ApiKeys.OFFSET_FOR_LEADER_EPOCH
+            || (hasEpochQuerySinceFetch && apiKey != ApiKeys.FETCH);
 
     if (apiKey != ApiKeys.API_VERSIONS
         && apiKey != ApiKeys.SASL_HANDSHAKE
         && apiKey != ApiKeys.SASL_AUTHENTICATE) {
       requestCount++;
       isBootstrapConnection &= BOOTSTRAP_APIS.contains(apiKey);
-    } else if (requestCount == 0 && header.correlationId() == 0 && !header.isBareToken()) {
-      // A Java client numbers the requests of all its connections with one counter.
+    } else if (requestCount == 0
+        && header.correlationId() >= 0
+        && header.correlationId() <= MAX_BOOTSTRAP_CORRELATION_ID
+        && !header.isBareToken()) {
       isBootstrapConnection = true;
     }
+  }
+
+  boolean isBootstrapConnection() {
+    return isBootstrapConnection;
   }
 
   /**
@@ -55,7 +70,7 @@ final class ClientProfile {
    * and keeps it for nine minutes, in which a crash of this broker would close two connections.
    */
   boolean isRedundantAfterBootstrap() {
-    return isBootstrapConnection && requestCount > 0 && behavior.backsOffAfterSecondDisconnection();
+    return isBootstrapConnection && behavior.backsOffAfterSecondDisconnection();
   }
 
   /** Implements {@link RequestContext#getDataIdleNanos}. Must precede {@link #recordRequest}. */
@@ -66,8 +81,8 @@ final class ClientProfile {
     return nowNanos - lastDataRequestNanos;
   }
 
-  boolean wasLastRequestEpochQuery() {
-    return lastRequestWasEpochQuery;
+  boolean hasEpochQuerySinceFetch() {
+    return hasEpochQuerySinceFetch;
   }
 
   ClientBehavior getBehavior() {

@@ -310,6 +310,9 @@ final class ClientRequest implements RequestContext {
   @Override
   public void setLeaderQueryListener(Runnable listener) {
     leaderQueryListener = listener;
+    if (connection.hasWaitingLeaderQuery()) {
+      handleLeaderQuery();
+    }
   }
 
   @Override

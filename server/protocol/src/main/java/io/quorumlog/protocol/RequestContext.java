@@ -121,13 +121,15 @@ public interface RequestContext {
   default void setDisconnectListener(Runnable listener) {}
 
   /**
-   * Calls {@code listener} if a Metadata or OffsetForLeaderEpoch request arrives behind this one. A
-   * consumer sends these to find and check a new leader, and their responses cannot overtake this
-   * one's.
+   * Calls {@code listener} if a Metadata or OffsetForLeaderEpoch request waits behind this one, now
+   * or later. A consumer sends these to find and check a new leader, and their responses cannot
+   * overtake this one's.
    */
   default void setLeaderQueryListener(Runnable listener) {}
 
-  /** Returns whether the connection's previous request was an OffsetForLeaderEpoch. */
+  /**
+   * Returns whether the connection has had an OffsetForLeaderEpoch request since its last Fetch.
+   */
   default boolean followsEpochQuery() {
     return false;
   }

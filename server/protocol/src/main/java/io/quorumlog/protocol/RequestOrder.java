@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
+import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Makes the requests of one connection take effect in their order. A request starts once all
@@ -27,6 +28,16 @@ final class RequestOrder {
 
   static short getApiKeyId(ByteBuf frame) {
     return frame.readableBytes() < Short.BYTES ? NO_API_KEY : frame.getShort(frame.readerIndex());
+  }
+
+  /** See {@link RequestContext#setLeaderQueryListener}. */
+  static boolean isLeaderQuery(ByteBuf frame) {
+    short apiKeyId = getApiKeyId(frame);
+    return apiKeyId == ApiKeys.OFFSET_FOR_LEADER_EPOCH.id || apiKeyId == ApiKeys.METADATA.id;
+  }
+
+  boolean hasWaitingLeaderQuery() {
+    return !waitingFrames.isEmpty() && waitingFrames.stream().anyMatch(RequestOrder::isLeaderQuery);
   }
 
   /** Returns whether the request in {@code frame}, which has just arrived, may start now. */

@@ -355,7 +355,7 @@ class KafkaServerTest {
   @Test
   void closesOnlyIdleBootstrapConnectionOfJavaClient() {
     Client bootstrap = connectAndFetchMetadata("apache-kafka-java", 0);
-    Client later = connectAndFetchMetadata("apache-kafka-java", 2);
+    Client later = connectAndFetchMetadata("apache-kafka-java", 8);
     Client otherLibrary = connectAndFetchMetadata("librdkafka", 0);
 
     simulator.runFor(Duration.ofSeconds(4));
@@ -366,6 +366,17 @@ class KafkaServerTest {
     assertThat(bootstrap.closed).isTrue();
     assertThat(later.closed).isFalse();
     assertThat(otherLibrary.closed).isFalse();
+  }
+
+  @Test
+  void closesSecondBootstrapConnectionOfJavaClientEvenWithoutARequest() {
+    Client used = connectAndFetchMetadata("apache-kafka-java", 1);
+    Client unused = connectAndSendSoftwareName("apache-kafka-java", 3);
+
+    simulator.runFor(Duration.ofSeconds(6));
+
+    assertThat(used.closed).isTrue();
+    assertThat(unused.closed).isTrue();
   }
 
   @Test
@@ -380,6 +391,12 @@ class KafkaServerTest {
   }
 
   private Client connectAndFetchMetadata(String softwareName, int firstCorrelationId) {
+    Client client = connectAndSendSoftwareName(softwareName, firstCorrelationId);
+    client.sendRequest(new MetadataRequestData(), 12);
+    return client;
+  }
+
+  private Client connectAndSendSoftwareName(String softwareName, int firstCorrelationId) {
     Client client = new Client();
     client.nextCorrelationId = firstCorrelationId;
     client.sendRequest(
@@ -387,7 +404,6 @@ class KafkaServerTest {
             .setClientSoftwareName(softwareName)
             .setClientSoftwareVersion("1.0"),
         3);
-    client.sendRequest(new MetadataRequestData(), 12);
     return client;
   }
 

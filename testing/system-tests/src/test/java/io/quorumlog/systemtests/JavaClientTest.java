@@ -3,6 +3,7 @@ package io.quorumlog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -11,6 +12,8 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.InvalidTopicException;
@@ -54,6 +57,35 @@ class JavaClientTest extends SharedClusterTest {
                   .offset())
           .isEqualTo(1999);
     }
+  }
+
+  /** A crash that closes two connections of a client delays its Metadata request by 100 ms. */
+  @Test
+  void keepsNoBootstrapConnectionOpen() throws Exception {
+    Clients.createTopic(cluster, "bootstrap", 3);
+    int brokerCount = 3;
+    try (var producer = Clients.createProducer(cluster, Map.of());
+        var consumer = Clients.createConsumer(cluster, Map.of("group.id", "bootstrap"))) {
+      consumer.subscribe(List.of("bootstrap"));
+      Clients.waitUntil(
+          "the clients have one connection per broker, and one to the group's coordinator",
+          () -> {
+            for (int partitionIndex = 0; partitionIndex < 3; partitionIndex++) {
+              producer.send(new ProducerRecord<>("bootstrap", partitionIndex, null, "a")).get();
+            }
+            return !consumer.poll(Duration.ofMillis(100)).isEmpty()
+                && getConnectionCount(producer.metrics()) <= brokerCount
+                && getConnectionCount(consumer.metrics()) <= brokerCount + 1;
+          });
+    }
+  }
+
+  private static double getConnectionCount(Map<MetricName, ? extends Metric> metrics) {
+    return metrics.values().stream()
+        .filter(metric -> metric.metricName().name().equals("connection-count"))
+        .mapToDouble(metric -> (double) metric.metricValue())
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -65,8 +65,7 @@ final class PendingFetch extends Deadlines.Entry {
   void start(int maxWaitMillis) {
     session.pendingFetch = this;
     // A consumer that is validating a position leaves that partition out of this request, and adds
-    // it
-    // only to the next one.
+    // it only to the next one.
     if (maxWaitMillis <= 0 || session.getPartitionCount() == 0 || context.followsEpochQuery()) {
       handleTimeout();
       return;
