@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -68,7 +69,7 @@ public final class StockDriver implements Closeable {
                 "stock-poll-" + (consumerLoops.size() + 1),
                 consumer,
                 POLL_TIMEOUT,
-                createRecordHandler(topicName, groupIndex),
+                createRecordHandler(consumer, topicName, groupIndex),
                 traffic.violations));
         consumerLoops.getLast().start();
       }
@@ -174,15 +175,21 @@ public final class StockDriver implements Closeable {
     };
   }
 
-  private ConsumerLoop.RecordHandler createRecordHandler(String topicName, int groupIndex) {
+  private ConsumerLoop.RecordHandler createRecordHandler(Consumer<?, ?> consumer, String topicName, int groupIndex) {
     LatencySeries.Meter meter = traffic.endToEndLatencies.createMeter();
     int firstPartitionIndex = traffic.topics.getPartitionIndex(topicName, 0);
     return records -> {
       long nowNanos = System.nanoTime();
       for (ConsumerRecord<byte[], ByteBuffer> record : records) {
+        int partitionIndex = firstPartitionIndex + record.partition();
+        traffic.checker.skipExpiredBefore(
+            groupIndex,
+            partitionIndex,
+            record.offset(),
+            () -> queryStartOffset(consumer, new TopicPartition(topicName, record.partition())));
         traffic.consumeRecord(
             groupIndex,
-            firstPartitionIndex + record.partition(),
+            partitionIndex,
             record.offset(),
             record.value(),
             meter,
@@ -190,6 +197,10 @@ public final class StockDriver implements Closeable {
       }
       return true;
     };
+  }
+
+  private static long queryStartOffset(Consumer<?, ?> consumer, TopicPartition partition) {
+    return Objects.requireNonNull(consumer.beginningOffsets(List.of(partition)).get(partition));
   }
 
   /** Counts every assignment of one member after its first. */

@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A stream is one producer's records in one partition. They are numbered consecutively, so one
  * counter per stream and group replaces a history.
  *
- * <p>After {@link #allowExpiry}, a group may skip offsets that retention could have deleted. The
- * streams may then lack as many records as offsets were skipped, so a further loss is still found.
+ * <p>After {@link #allowExpiry}, a group may skip offsets below a start offset that retention
+ * explains. The streams may then lack as many records as offsets were skipped, so a further loss is still found.
  */
 public final class RecordChecker {
   private final IntFunction<TopicPartition> partitionsByIndex;
@@ -125,6 +126,17 @@ public final class RecordChecker {
     return true;
   }
 
+  /**
+   * For a consumer that resets its position by itself, before the delivery of {@code offset}: skips
+   * the part of a gap that lies below the log's start offset, which is queried only after a gap.
+   */
+  public void skipExpiredBefore(
+      int groupIndex, int partitionIndex, long offset, LongSupplier startOffsetQuery) {
+    if (retention != null && offset > getNextOffset(groupIndex, partitionIndex)) {
+      trySkipExpired(groupIndex, partitionIndex, Math.min(offset, startOffsetQuery.getAsLong()));
+    }
+  }
+
   /** Counts a record as sent and returns its sequence number. */
   public int assignSequence(int producerIndex, int partitionIndex) {
     return sentCounts.getAndIncrement(getStreamIndex(producerIndex, partitionIndex));
@@ -150,10 +162,6 @@ public final class RecordChecker {
     long nextOffset = group.nextOffsets.get(partitionIndex);
     if (offset < nextOffset) {
       return false;
-    }
-    if (offset > nextOffset) {
-      // Any other gap shows in the sequence numbers.
-      trySkipExpired(groupIndex, partitionIndex, offset);
     }
     group.nextOffsets.setRelease(partitionIndex, offset + 1);
     if (value == null) {

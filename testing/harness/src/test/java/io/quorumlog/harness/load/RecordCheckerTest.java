@@ -42,6 +42,7 @@ class RecordCheckerTest {
   @Test
   void countsRecordsThatRetentionMayHaveDeleted() {
     checker.allowExpiry(new RecordChecker.Retention(1, 0));
+    checker.skipExpiredBefore(0, 0, 2, () -> 2);
     deliverRecord(0, 2, 2);
     deliverSequences(1, 0, 1, 2);
     assertThat(violations.getDescriptions()).isEmpty();
@@ -50,8 +51,38 @@ class RecordCheckerTest {
   }
 
   @Test
+  void rejectsOffsetGapWithoutStartOffset() {
+    checker.allowExpiry(new RecordChecker.Retention(1, 0));
+    deliverRecord(0, 0, 0);
+    deliverRecord(0, 2, 2);
+    assertViolation("missing record");
+    assertThat(checker.getExpiredCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void rejectsOffsetGapAboveStartOffset(long startOffset) {
+    checker.allowExpiry(new RecordChecker.Retention(1, 0));
+    checker.skipExpiredBefore(0, 0, 2, () -> startOffset);
+    deliverRecord(0, 2, 2);
+    assertViolation("missing record");
+    assertThat(checker.getExpiredCount()).isEqualTo(startOffset);
+  }
+
+  @Test
+  void checksDeliveredRecordThatHasExpiredSinceItsFetch() {
+    checker.allowExpiry(new RecordChecker.Retention(0, 0));
+    checker.skipExpiredBefore(0, 0, 1, () -> 3);
+    deliverRecord(0, 1, 1);
+    deliverRecord(0, 2, 2);
+    violations.requireNone();
+    assertThat(checker.getExpiredCount()).isOne();
+  }
+
+  @Test
   void rejectsDeletionThatLeavesTooFewRecords() {
     checker.allowExpiry(new RecordChecker.Retention(2, 100));
+    checker.skipExpiredBefore(0, 0, 2, () -> 2);
     deliverRecord(0, 2, 2);
     assertViolation("missing record");
     assertThat(checker.getExpiredCount()).isZero();
@@ -60,6 +91,7 @@ class RecordCheckerTest {
   @Test
   void rejectsMoreMissingRecordsThanExpiredOffsets() {
     checker.allowExpiry(new RecordChecker.Retention(1, 0));
+    checker.skipExpiredBefore(0, 0, 1, () -> 1);
     deliverRecord(0, 1, 2);
     assertViolation("missing record");
   }
