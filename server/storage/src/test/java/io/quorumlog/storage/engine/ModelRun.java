@@ -54,6 +54,7 @@ final class ModelRun {
   private int leaderEpoch;
   private boolean fillsDisk;
   private boolean raisesLevel;
+  private boolean allowsOpenSegments = true;
 
   ModelRun(long seed, boolean injectsDamage) {
     this.harness = new StoreHarness(seed);
@@ -83,6 +84,13 @@ final class ModelRun {
   ModelRun withOpenSegments() {
     harness.setValue(StorageSettings.WAL_BYPASS_BYTES, 128 << random.nextInt(4));
     return random.nextBoolean() ? withSegmentClasses() : withLatestLevel();
+  }
+
+  /** Sends every batch through the WAL, so that the exact bound on the high watermark applies. */
+  ModelRun withoutOpenSegments() {
+    harness.setValue(StorageSettings.WAL_BYPASS_BYTES, 1 << 30);
+    allowsOpenSegments = false;
+    return this;
   }
 
   private ModelRun withLatestLevel() {
@@ -438,7 +446,7 @@ final class ModelRun {
   /** A checkpoint with open segments also knows which of its batches were committed after it. */
   private long findMaxHighWatermark(ModelLog model) {
     return model.batches().stream()
-        .filter(batch -> raisesLevel && committedBatches.contains(batch))
+        .filter(batch -> raisesLevel && allowsOpenSegments && committedBatches.contains(batch))
         .mapToLong(TestBatch::getEndOffset)
         .reduce(model.highWatermark(), Math::max);
   }

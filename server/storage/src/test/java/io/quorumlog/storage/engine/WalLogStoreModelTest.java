@@ -61,6 +61,15 @@ class WalLogStoreModelTest {
   }
 
   @Test
+  void recoversNoLaterHighWatermarkWithoutOpenSegments() {
+    assertThat(
+            runSeeds(
+                seed ->
+                    new ModelRun(seed, seed % 2 == 0).withSegmentClasses().withoutOpenSegments()))
+        .doesNotContainKeys("storage.open_segment_completed", "storage.open_segment_copied");
+  }
+
+  @Test
   void keepsTheSamePropertiesWithOpenSegments() {
     assertThat(runSeeds(seed -> new ModelRun(seed, false).withOpenSegments()))
         .containsKeys("storage.open_segment_completed", "storage.open_segment_copied");
