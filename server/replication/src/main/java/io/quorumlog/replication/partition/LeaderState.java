@@ -318,6 +318,7 @@ public final class LeaderState implements PartitionLeader {
       environment.runtime().countEvent("replication.obsolete_marker");
       waitForCommit(0, log.getEndOffset(), 0, (error, _, _) -> callback.accept(error));
     } else {
+      getTransactions().abortEarlierTransaction(marker);
       writeMarker(marker, callback);
     }
   }

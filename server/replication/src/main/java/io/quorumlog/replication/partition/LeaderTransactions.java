@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides, for one leadership, which batches may open or continue a transaction, and which markers
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * arrived yet (KIP-890).
  */
 final class LeaderTransactions {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderTransactions.class);
+
   /** No marker precedes the transaction with this number. */
   private static final int FIRST_TRANSACTION_NUMBER = 1;
 
@@ -128,6 +132,22 @@ final class LeaderTransactions {
     return (lastMarker != null
             && !lastMarker.precedes(marker.producerEpoch(), marker.transactionNumber()))
         || (open != null && open.producerEpoch() > marker.producerEpoch());
+  }
+
+  /**
+   * Aborts an open transaction that {@code marker} would commit although it belongs to a later one.
+   * An unclean election has then lost its own marker, which may have been an abort.
+   */
+  void abortEarlierTransaction(TransactionMarker marker) {
+    OpenTransaction open = log.findOpenTransaction(marker.producerId());
+    if (open != null && marker.isCommit() && marker.producerEpoch() > open.producerEpoch() + 1) {
+      LOG.warn(
+          "Aborting {} in partition {}: its marker is lost, and {} ends a later transaction",
+          open,
+          leader.getPartitionId(),
+          marker);
+      leader.writeMarker(open.createForcedAbort(), _ -> {});
+    }
   }
 
   /** Called for each marker of a coordinator, even an obsolete one. */

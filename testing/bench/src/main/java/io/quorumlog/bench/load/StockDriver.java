@@ -175,7 +175,8 @@ public final class StockDriver implements Closeable {
     };
   }
 
-  private ConsumerLoop.RecordHandler createRecordHandler(Consumer<?, ?> consumer, String topicName, int groupIndex) {
+  private ConsumerLoop.RecordHandler createRecordHandler(
+      Consumer<?, ?> consumer, String topicName, int groupIndex) {
     LatencySeries.Meter meter = traffic.endToEndLatencies.createMeter();
     int firstPartitionIndex = traffic.topics.getPartitionIndex(topicName, 0);
     return records -> {
@@ -188,12 +189,7 @@ public final class StockDriver implements Closeable {
             record.offset(),
             () -> queryStartOffset(consumer, new TopicPartition(topicName, record.partition())));
         traffic.consumeRecord(
-            groupIndex,
-            partitionIndex,
-            record.offset(),
-            record.value(),
-            meter,
-            nowNanos);
+            groupIndex, partitionIndex, record.offset(), record.value(), meter, nowNanos);
       }
       return true;
     };

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * counter per stream and group replaces a history.
  *
  * <p>After {@link #allowExpiry}, a group may skip offsets below a start offset that retention
- * explains. The streams may then lack as many records as offsets were skipped, so a further loss is still found.
+ * explains. The streams may then lack as many records as offsets were skipped, so a further loss is
+ * still found.
  */
 public final class RecordChecker {
   private final IntFunction<TopicPartition> partitionsByIndex;

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every replica gives a {@code read_committed} consumer the same records, however it got them. */
 class TransactionReplicaTest {
@@ -165,6 +166,54 @@ class TransactionReplicaTest {
     assertThat(readCommittedValues()).isEqualTo(expected);
   }
 
+  @Test
+  void laterCommitExcludesTransactionWhoseAbortMarkerAnElectionHasLost() {
+    var producer = new Producer("a");
+    abortTransactionWithoutBroker3(producer);
+    producer.writeValue("lost");
+    electBroker3Uncleanly();
+
+    producer.endTransaction(true);
+
+    assertThat(readCommittedValues()).isEmpty();
+    producer.writeValue("committed");
+    producer.endTransaction(true);
+    assertThat(readCommittedValues()).containsExactly("committed");
+  }
+
+  @Test
+  @ExpectedToFail("both transactions have one producer epoch, and a batch has no other number")
+  void laterCommitOfOriginalProtocolExcludesTransactionWhoseAbortMarkerAnElectionHasLost() {
+    var producer = new Producer("a", /* usesVersion2= */ false);
+    abortTransactionWithoutBroker3(producer);
+    // A new coordinator would repeat the abort marker until the next transaction has begun.
+    producer.addPartition();
+    electBroker3Uncleanly();
+
+    producer.writeValue("committed");
+    producer.endTransaction(true);
+
+    assertThat(readCommittedValues()).doesNotContain("aborted");
+  }
+
+  /** Leaves broker 3 with the transaction's record but not its marker, and the ISR as broker 1. */
+  private void abortTransactionWithoutBroker3(Producer producer) {
+    changeTopic("min.insync.replicas", "1");
+    moveReplicas(1, 3);
+    producer.writeValue("aborted");
+    new RecoveryScenario(scenario).crashAndForget(3);
+    producer.endTransaction(false);
+  }
+
+  private void electBroker3Uncleanly() {
+    scenario.crashAndFence(1);
+    scenario.startBrokers(3);
+    scenario.runForMillis(5000);
+    new RecoveryScenario(scenario).confirmStoppedAndUnregister(1);
+    scenario.electUncleanLeaders();
+    assertThat(scenario.waitForLeader()).isEqualTo(3);
+  }
+
   private void enableCompaction() {
     changeTopic("cleanup.policy", "compact");
     changeTopic("segment.ms", "1");
@@ -274,14 +323,18 @@ class TransactionReplicaTest {
     return outcome.getResult();
   }
 
-  /** A producer with {@code transaction.version=2}. */
+  /** A producer with {@code transaction.version=2}, unless it is created with the original one. */
   private final class Producer {
     private final TransactionRequests requests;
     private ProducerIdentity identity;
     private int nextSequence;
 
     Producer(String transactionalId) {
-      requests = new TransactionRequests(client, transactionalId, true);
+      this(transactionalId, /* usesVersion2= */ true);
+    }
+
+    Producer(String transactionalId, boolean usesVersion2) {
+      requests = new TransactionRequests(client, transactionalId, usesVersion2);
       identity =
           repeatUntilSuccess(
               callback ->
@@ -289,7 +342,16 @@ class TransactionReplicaTest {
                       getCoordinatorId(), ProducerIdentity.NONE, 600_000, callback));
     }
 
+    void addPartition() {
+      TransactionReplicaTest.this.<Boolean>repeatUntilSuccess(
+          callback ->
+              requests.addPartition(getCoordinatorId(), identity, scenario.partition, callback));
+    }
+
     void writeValue(String value) {
+      if (!requests.usesVersion2()) {
+        addPartition();
+      }
       TransactionReplicaTest.this.<Long>repeatUntilSuccess(
           callback ->
               requests.produceValue(
@@ -308,7 +370,7 @@ class TransactionReplicaTest {
           repeatUntilSuccess(
               callback ->
                   requests.endTransaction(getCoordinatorId(), identity, isCommit, callback));
-      nextSequence = 0;
+      nextSequence = requests.usesVersion2() ? 0 : nextSequence;
       scenario.cluster.waitUntil(
           "the marker is committed",
           () ->
