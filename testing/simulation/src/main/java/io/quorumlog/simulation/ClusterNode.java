@@ -1,5 +1,11 @@
 package io.quorumlog.simulation;
 
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.ArrayList;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.controller.liveness.FencingDecision;
+import io.quorumlog.controller.ControllerObserver;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
@@ -38,6 +44,7 @@ public final class ClusterNode {
 
   private final History history;
   private final MetadataLogParser logParser = new MetadataLogParser();
+  private final List<Consumer<BrokerRegistration>> fencingListeners = new ArrayList<>();
   private Settings settings;
   private @Nullable Node node;
   private @Nullable SimulatedObjectStore objectStore;
@@ -94,8 +101,27 @@ public final class ClusterNode {
             runtime ->
                 role == NodeIdentity.Role.BROKER
                     ? startBroker(runtime)
-                    : ControllerNode.start(runtime, settings));
+                    : startController(runtime));
     getMetadataView().addListener(this::recordDelta);
+  }
+
+  /** Reports each broker that this controller, in any of its processes, decides to fence. */
+  public void addFencingListener(Consumer<BrokerRegistration> listener) {
+    fencingListeners.add(listener);
+  }
+
+  private ControllerNode startController(NodeRuntime runtime) {
+    ControllerNode controller = ControllerNode.start(runtime, settings);
+    controller.setObserver(
+        new ControllerObserver() {
+          @Override
+          public void handleFailures(List<FencingDecision.Failure> failures) {
+            for (FencingDecision.Failure failure : failures) {
+              fencingListeners.forEach(listener -> listener.accept(failure.broker()));
+            }
+          }
+        });
+    return controller;
   }
 
   private BrokerNode startBroker(NodeRuntime runtime) {

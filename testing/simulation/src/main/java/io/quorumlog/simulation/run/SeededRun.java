@@ -13,6 +13,7 @@ import io.quorumlog.simulation.run.fault.ControllerDataLoss;
 import io.quorumlog.simulation.run.fault.FaultScheduler;
 import io.quorumlog.simulation.run.fault.PersistentFaults;
 import io.quorumlog.simulation.run.fault.ReplicationFaults;
+import io.quorumlog.simulation.run.fault.SlowDiskOperator;
 import io.quorumlog.simulation.run.plan.ClusterSize;
 import io.quorumlog.simulation.run.plan.Fault;
 import io.quorumlog.simulation.run.plan.FaultProfile;
@@ -117,6 +118,7 @@ final class SeededRun {
       tier.startFaults();
     }
     MetadataDurabilityMonitor.install(cluster);
+    SlowDiskOperator.scheduleCheck(cluster);
     workloads.start();
 
     FaultScheduler faults = new FaultScheduler(cluster, profile, plan);

@@ -18,17 +18,24 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The ISR proposals and shutdown requests that brokers have sent, which can commit after their
- * sender has failed.
+ * The ISR proposals and shutdown requests that brokers have sent, and the fencings that controllers have decided. Each can commit after its
+ * author has failed.
  */
 final class SentProposals {
   private final List<IsrProposal> proposals = new ArrayList<>();
   private final Set<Long> stoppingBrokerEpochs = new HashSet<>();
 
+  /** The broker epochs whose fencing is decided, until it has committed. */
+  private final Set<Long> fencingBrokerEpochs = new HashSet<>();
+
   SentProposals(SimulatedCluster cluster) {
     Simulator simulator = cluster.getSimulator();
     List<SimulatedMachine> brokerMachines =
         cluster.getBrokers().stream().map(ClusterNode::getMachine).toList();
+    for (ClusterNode controller : cluster.getControllers()) {
+      controller.addFencingListener(broker -> fencingBrokerEpochs.add(broker.brokerEpoch()));
+    }
+    simulator.addInvariantCheck(() -> forgetCommittedFencings(cluster));
     simulator
         .getNetwork()
         .addSendListener(
@@ -46,8 +53,8 @@ final class SentProposals {
   int getRetainedMask(ClusterImage image, PartitionId partitionId, PartitionState state) {
     int retainedMask = state.isrMask();
     for (BrokerRegistration broker : image.getBrokers()) {
-      if (broker.state() == BrokerRegistration.State.ACTIVE
-          && stoppingBrokerEpochs.contains(broker.brokerEpoch())) {
+      if (fencingBrokerEpochs.contains(broker.brokerEpoch()) || (broker.state() == BrokerRegistration.State.ACTIVE
+          && stoppingBrokerEpochs.contains(broker.brokerEpoch()))) {
         retainedMask &= ~state.getReplicaBit(broker.brokerId());
       }
     }
@@ -61,6 +68,16 @@ final class SentProposals {
       }
     }
     return retainedMask;
+  }
+
+  private void forgetCommittedFencings(SimulatedCluster cluster) {
+    if (!fencingBrokerEpochs.isEmpty()) {
+      fencingBrokerEpochs.retainAll(
+          cluster.getImage().getBrokers().stream()
+              .filter(broker -> broker.state() != BrokerRegistration.State.FENCED)
+              .map(BrokerRegistration::brokerEpoch)
+              .toList());
+    }
   }
 
   private void recordRequest(byte[] frame) {
