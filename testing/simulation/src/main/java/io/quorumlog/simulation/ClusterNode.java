@@ -1,17 +1,14 @@
 package io.quorumlog.simulation;
 
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.ArrayList;
-import io.quorumlog.metadata.BrokerRegistration;
-import io.quorumlog.controller.liveness.FencingDecision;
-import io.quorumlog.controller.ControllerObserver;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.ControllerNode;
+import io.quorumlog.controller.ControllerObserver;
+import io.quorumlog.controller.liveness.FencingDecision;
 import io.quorumlog.controllerclient.ControllerSession;
+import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataDelta;
@@ -28,8 +25,11 @@ import io.quorumlog.simulation.check.DurableMetadataLog;
 import io.quorumlog.simulation.check.History;
 import io.quorumlog.simulation.check.MetadataLogParser;
 import io.quorumlog.simulation.check.Observation;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -99,9 +99,7 @@ public final class ClusterNode {
     node =
         machine.start(
             runtime ->
-                role == NodeIdentity.Role.BROKER
-                    ? startBroker(runtime)
-                    : startController(runtime));
+                role == NodeIdentity.Role.BROKER ? startBroker(runtime) : startController(runtime));
     getMetadataView().addListener(this::recordDelta);
   }
 

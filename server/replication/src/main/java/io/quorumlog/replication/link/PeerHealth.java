@@ -35,6 +35,7 @@ public final class PeerHealth {
   private final ReplicationConfig config;
   private final Peers peers;
   private final Peer peer;
+  private final PeerLag lag;
 
   /** How long the peer has recently taken to make progress on the frames that it was sent. */
   private final AdaptiveTimeout delays = new AdaptiveTimeout();
@@ -47,7 +48,6 @@ public final class PeerHealth {
   private long lastProgressNanos;
   private State state = State.RESPONSIVE;
   private boolean isLost;
-  private boolean isFallingBehind;
 
   /** When the peer last reported a reachable controller quorum, unless it has denied it since. */
   private long quorumReportNanos = PauseAwareClock.NEVER;
@@ -58,6 +58,7 @@ public final class PeerHealth {
     this.config = environment.config();
     this.peers = peers;
     this.peer = peer;
+    this.lag = new PeerLag(config, clock);
     // The peer may not know yet that it shares a partition with this broker.
     this.silenceStartNanos = clock.getNanos() + config.getSetupTimeoutNanos();
     this.lastFrameLoopNanos = loop.getNanos();
@@ -77,9 +78,8 @@ public final class PeerHealth {
     return isLost;
   }
 
-  /** Returns whether the peer is slow, and its backlog is more than its latency explains. */
-  public boolean isFallingBehind() {
-    return isFallingBehind;
+  public PeerLag.State getLag() {
+    return lag.getState();
   }
 
   /** Returns whether the peer has a link, on which no frame is overdue. */
@@ -188,13 +188,12 @@ public final class PeerHealth {
   }
 
   /**
-   * Applies the timeouts, and returns whether the state, {@link #isLost} or {@link
-   * #isFallingBehind} has changed.
+   * Applies the timeouts, and returns whether the state, {@link #isLost} or {@link #getLag} has
+   * changed.
    */
   boolean updateState() {
     State previousState = state;
     boolean wasLost = isLost;
-    boolean wasFallingBehind = isFallingBehind;
     state = computeState();
     if (state != previousState) {
       LOG.info(
@@ -209,10 +208,8 @@ public final class PeerHealth {
       lastProgressNanos = clock.getNanos();
     }
     isLost = clock.hasElapsed(lastProgressNanos, config.maxLagNanos());
-    PeerLink link = peer.getLink();
-    isFallingBehind =
-        link != null && peer.isSlow() && link.getPushStream().hasBacklog(getSetupTimeoutNanos());
-    return state != previousState || isLost != wasLost || isFallingBehind != wasFallingBehind;
+    boolean hasLagChanged = lag.updateState(peer.getLink(), peer.isSlow());
+    return state != previousState || isLost != wasLost || hasLagChanged;
   }
 
   private State computeState() {

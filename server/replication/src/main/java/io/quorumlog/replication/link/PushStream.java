@@ -126,18 +126,15 @@ public final class PushStream {
    */
   boolean isStalled(long timeoutNanos) {
     long maxLagNanos = link.getPeer().getHealth().getMaxLagNanos();
-    SentFrame oldest = unackedFrames.peek();
     return getNanosWithoutProgress() > timeoutNanos
-        || (oldest != null && environment.clock().hasElapsed(oldest.sendNanos, maxLagNanos))
+        || hasFrameOlderThan(maxLagNanos)
         || environment.clock().hasElapsed(windowFullSinceNanos, maxLagNanos);
   }
 
-  /** Returns whether a whole window, or a frame older than {@code ageNanos}, is unacknowledged. */
-  boolean hasBacklog(long ageNanos) {
+  /** Returns whether a frame has been unacknowledged for {@code ageNanos}. */
+  boolean hasFrameOlderThan(long ageNanos) {
     SentFrame oldest = unackedFrames.peek();
-    return oldest != null
-        && (unackedBytes >= environment.config().windowBytes()
-            || environment.clock().hasElapsed(oldest.sendNanos, ageNanos));
+    return oldest != null && environment.clock().hasElapsed(oldest.sendNanos, ageNanos);
   }
 
   /** Returns 0 if the peer has acknowledged everything. */

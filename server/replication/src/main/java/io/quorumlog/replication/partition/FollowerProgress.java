@@ -7,6 +7,7 @@ import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.isr.Follower;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.Peer;
+import io.quorumlog.replication.link.PeerLag;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.PeerReplica;
 import io.quorumlog.runtime.PauseAwareClock;
@@ -455,14 +456,31 @@ final class FollowerProgress implements Follower, PeerReplica {
             && session != null
             && isHealthy()
             && (isSlowAndSpare()
-                ? peer.getHealth().isFallingBehind()
-                : session.getSentOffset() >= leader.getLog().getHighWatermark());
+                ? peer.getHealth().getLag() == PeerLag.State.FALLING_BEHIND
+                : !isBehindAndSpare()
+                    && session.getSentOffset() >= leader.getLog().getHighWatermark());
+  }
+
+  private boolean isSlowAndSpare() {
+    return peer.isSlow() && isSpare();
+  }
+
+  /**
+   * Returns whether writes that no ISR member delays as much would stall if the follower joined.
+   */
+  private boolean isBehindAndSpare() {
+    return peer.getHealth().getLag() != PeerLag.State.CLOSE
+        && isSpare()
+        && leader.getFollowers().stream()
+            .noneMatch(
+                follower ->
+                    follower.isElectable()
+                        && follower.getPeer().getHealth().getLag() != PeerLag.State.CLOSE);
   }
 
   /** A reassignment ends only once the replicas that it adds are in the ISR. */
-  private boolean isSlowAndSpare() {
-    return peer.isSlow()
-        && (leader.getIsr().getState().getAddedMask() & getReplicaBit()) == 0
+  private boolean isSpare() {
+    return (leader.getIsr().getState().getAddedMask() & getReplicaBit()) == 0
         && leader.getIsr().canSpareSlowFollowers();
   }
 
@@ -486,7 +504,7 @@ final class FollowerProgress implements Follower, PeerReplica {
   }
 
   private boolean isCandidate() {
-    return isHealthy() && !isSlowAndSpare();
+    return isHealthy() && !isSlowAndSpare() && !isBehindAndSpare();
   }
 
   private boolean isHealthy() {

@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The ISR proposals and shutdown requests that brokers have sent, and the fencings that controllers have decided. Each can commit after its
- * author has failed.
+ * The ISR proposals and shutdown requests that brokers have sent, and the fencings that controllers
+ * have decided. Each can commit after its author has failed.
  */
 final class SentProposals {
   private final List<IsrProposal> proposals = new ArrayList<>();
@@ -53,8 +53,9 @@ final class SentProposals {
   int getRetainedMask(ClusterImage image, PartitionId partitionId, PartitionState state) {
     int retainedMask = state.isrMask();
     for (BrokerRegistration broker : image.getBrokers()) {
-      if (fencingBrokerEpochs.contains(broker.brokerEpoch()) || (broker.state() == BrokerRegistration.State.ACTIVE
-          && stoppingBrokerEpochs.contains(broker.brokerEpoch()))) {
+      if (fencingBrokerEpochs.contains(broker.brokerEpoch())
+          || (broker.state() == BrokerRegistration.State.ACTIVE
+              && stoppingBrokerEpochs.contains(broker.brokerEpoch()))) {
         retainedMask &= ~state.getReplicaBit(broker.brokerId());
       }
     }
