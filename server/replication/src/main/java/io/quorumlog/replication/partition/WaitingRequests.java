@@ -2,50 +2,97 @@ package io.quorumlog.replication.partition;
 
 import io.quorumlog.replication.Replica;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The appends and record deletions of one leader that wait for the ISR, each kind in offset order.
  */
 public final class WaitingRequests {
-  private record Append(
-      long baseOffset, long endOffset, long maxTimestampMillis, Replica.AppendCallback callback) {}
+  /** Appends are linked, because a deque and its array would be two more cache misses for each. */
+  private static final class Append {
+    final long baseOffset;
+    final long endOffset;
+    final long maxTimestampMillis;
+    final Replica.AppendCallback callback;
+    @Nullable Append next;
+
+    Append(
+        long baseOffset, long endOffset, long maxTimestampMillis, Replica.AppendCallback callback) {
+      this.baseOffset = baseOffset;
+      this.endOffset = endOffset;
+      this.maxTimestampMillis = maxTimestampMillis;
+      this.callback = callback;
+    }
+  }
 
   private record Deletion(long startOffset, long endOffset, Consumer<Errors> callback) {}
 
-  private final ArrayDeque<Append> appends = new ArrayDeque<>(2);
-  private final ArrayDeque<Deletion> deletions = new ArrayDeque<>(0);
+  private @Nullable Append firstAppend;
+  private @Nullable Append lastAppend;
+  private int appendCount;
+
+  /** Null until the first deletion. */
+  private @Nullable ArrayDeque<Deletion> deletions;
 
   public static void failAppend(Replica.AppendCallback callback, Errors error) {
     callback.completeAppend(error, -1, -1);
   }
 
   public int getCount() {
-    return appends.size() + deletions.size();
+    return appendCount + (deletions == null ? 0 : deletions.size());
   }
 
   /**
    * Returns the offset that the first waiting append needs, or {@link Long#MAX_VALUE} without one.
    */
   long getFirstEndOffset() {
-    return appends.isEmpty() ? Long.MAX_VALUE : appends.element().endOffset;
+    return firstAppend == null ? Long.MAX_VALUE : firstAppend.endOffset;
   }
 
   void addAppend(
       long baseOffset, long endOffset, long maxTimestampMillis, Replica.AppendCallback callback) {
-    Append append = new Append(baseOffset, endOffset, maxTimestampMillis, callback);
-    if (appends.isEmpty() || appends.getLast().endOffset <= endOffset) {
-      appends.add(append);
-      return;
+    insertAppend(new Append(baseOffset, endOffset, maxTimestampMillis, callback));
+  }
+
+  private void insertAppend(Append append) {
+    Append previous = lastAppend;
+    if (previous != null && previous.endOffset > append.endOffset) {
+      // A duplicate precedes the later batches that are waiting.
+      previous = null;
+      for (Append next = firstAppend;
+          next != null && next.endOffset <= append.endOffset;
+          next = next.next) {
+        previous = next;
+      }
     }
-    // A duplicate precedes the later batches that are waiting.
-    ArrayDeque<Append> laterAppends = new ArrayDeque<>();
-    while (!appends.isEmpty() && appends.getLast().endOffset > endOffset) {
-      laterAppends.addFirst(appends.removeLast());
+    if (previous == null) {
+      append.next = firstAppend;
+      firstAppend = append;
+    } else {
+      append.next = previous.next;
+      previous.next = append;
     }
-    appends.add(append);
-    appends.addAll(laterAppends);
+    if (append.next == null) {
+      lastAppend = append;
+    }
+    appendCount++;
+  }
+
+  private Append removeFirstAppend() {
+    Append append = Objects.requireNonNull(firstAppend);
+    firstAppend = append.next;
+    // A promoted append would keep all later ones alive in young collections.
+    append.next = null;
+    if (firstAppend == null) {
+      lastAppend = null;
+    }
+    appendCount--;
+    return append;
   }
 
   /**
@@ -53,16 +100,20 @@ public final class WaitingRequests {
    * longer than an ISR member's, and wins an election.
    */
   void addDeletion(long startOffset, long endOffset, Consumer<Errors> callback) {
+    if (deletions == null) {
+      deletions = new ArrayDeque<>(1);
+    }
     deletions.add(new Deletion(startOffset, endOffset, callback));
   }
 
   /** Completes the requests that are covered by offsets that the whole ISR has synced. */
   public void completeRequests(long startOffset, long endOffset) {
-    while (!appends.isEmpty() && appends.element().endOffset <= endOffset) {
-      Append append = appends.remove();
+    while (firstAppend != null && firstAppend.endOffset <= endOffset) {
+      Append append = removeFirstAppend();
       append.callback.completeAppend(Errors.NONE, append.baseOffset, append.maxTimestampMillis);
     }
-    while (!deletions.isEmpty()
+    while (deletions != null
+        && !deletions.isEmpty()
         && deletions.element().startOffset <= startOffset
         && deletions.element().endOffset <= endOffset) {
       deletions.remove().callback.accept(Errors.NONE);
@@ -75,15 +126,17 @@ public final class WaitingRequests {
    * new requests, which the callbacks may issue.
    */
   void failRequests(Errors error) {
-    ArrayDeque<Append> failedAppends = new ArrayDeque<>();
-    for (int remainingCount = appends.size(); remainingCount > 0; remainingCount--) {
-      Append append = appends.remove();
+    List<Append> keptAppends = new ArrayList<>();
+    List<Append> failedAppends = new ArrayList<>();
+    while (firstAppend != null) {
+      Append append = removeFirstAppend();
       boolean keepsWaiting =
           error == Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND && append.callback.waitsBelowMinIsr();
-      (keepsWaiting ? appends : failedAppends).add(append);
+      (keepsWaiting ? keptAppends : failedAppends).add(append);
     }
+    keptAppends.forEach(this::insertAppend);
     failedAppends.forEach(append -> failAppend(append.callback, error));
-    while (!deletions.isEmpty()) {
+    while (deletions != null && !deletions.isEmpty()) {
       deletions.remove().callback.accept(error);
     }
   }

@@ -73,6 +73,9 @@ public final class SegmentSet {
     BitSet uncoveredIndexes = new BitSet();
     uncoveredIndexes.set(0, segments.size());
     for (LogState log : logs) {
+      if (uncoveredIndexes.isEmpty()) {
+        return;
+      }
       for (Extent extent : log.extents) {
         uncoveredIndexes.clear(
             Segment.findFirstIndex(segments, extent), Segment.findEndIndex(segments, extent));
