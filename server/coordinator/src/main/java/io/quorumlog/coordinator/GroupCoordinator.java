@@ -127,7 +127,7 @@ public final class GroupCoordinator {
     router = new GroupRouter(environment, replicas, settings.get(NodeSettings.NODE_ID));
     callHandler = new LocalCallHandler(router, replicas);
     var batches = new BatchRunner(background.slices(), new ResponseWorker(loop, "group-response"));
-    var discovery = new FindCoordinatorApi(metadata, replicas, batches);
+    var discovery = new FindCoordinatorApi(metadata, metadataBarrier, replicas, batches);
     var classic = new ClassicGroupApis(router, batches, environment.groupLimits());
     var consumer = new ConsumerGroupApis(router, batches, environment.groupLimits());
     var commits =

@@ -121,9 +121,9 @@ public interface RequestContext {
   default void setDisconnectListener(Runnable listener) {}
 
   /**
-   * Calls {@code listener} if a Metadata or OffsetForLeaderEpoch request waits behind this one, now
-   * or later. A consumer sends these to find and check a new leader, and their responses cannot
-   * overtake this one's.
+   * Calls {@code listener} if a Metadata, FindCoordinator or OffsetForLeaderEpoch request waits
+   * behind this one, now or later. A consumer sends these to find and check a new leader, and their
+   * responses cannot overtake this one's.
    */
   default void setLeaderQueryListener(Runnable listener) {}
 

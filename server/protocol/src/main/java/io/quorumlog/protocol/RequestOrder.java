@@ -33,7 +33,9 @@ final class RequestOrder {
   /** See {@link RequestContext#setLeaderQueryListener}. */
   static boolean isLeaderQuery(ByteBuf frame) {
     short apiKeyId = getApiKeyId(frame);
-    return apiKeyId == ApiKeys.OFFSET_FOR_LEADER_EPOCH.id || apiKeyId == ApiKeys.METADATA.id;
+    return apiKeyId == ApiKeys.OFFSET_FOR_LEADER_EPOCH.id
+        || apiKeyId == ApiKeys.METADATA.id
+        || apiKeyId == ApiKeys.FIND_COORDINATOR.id;
   }
 
   boolean hasWaitingLeaderQuery() {

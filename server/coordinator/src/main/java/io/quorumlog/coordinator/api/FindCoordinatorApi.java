@@ -14,21 +14,36 @@ import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
-/** Answers FindCoordinator from the metadata image, on any broker. */
+/**
+ * Answers FindCoordinator from the metadata image, on any broker. A client asks the moment its
+ * coordinator crashes, and backs off after each stale reply, so the reply waits for the fencing.
+ */
 public final class FindCoordinatorApi {
   private static final int FIRST_BATCHED_VERSION = 4;
 
   private final MetadataView metadata;
+  private final MetadataBarrier metadataBarrier;
   private final Replicas replicas;
   private final BatchRunner batches;
 
-  public FindCoordinatorApi(MetadataView metadata, Replicas replicas, BatchRunner batches) {
+  public FindCoordinatorApi(
+      MetadataView metadata,
+      MetadataBarrier metadataBarrier,
+      Replicas replicas,
+      BatchRunner batches) {
     this.batches = batches;
     this.metadata = metadata;
+    this.metadataBarrier = metadataBarrier;
     this.replicas = replicas;
   }
 
   public void findCoordinator(FindCoordinatorRequestData request, RequestContext context) {
+    context.allowPipelining();
+    metadataBarrier.runWithCurrentMetadata(
+        () -> context.runContained(() -> answerRequest(request, context)));
+  }
+
+  private void answerRequest(FindCoordinatorRequestData request, RequestContext context) {
     if (replicas.isIsolated() && metadata.getImage().getBrokers().size() > 1) {
       // Clients keep asking a broker that they are connected to, however stale its answers are.
       context.closeConnection(

@@ -2,7 +2,7 @@ package io.quorumlog.coordinator.api;
 
 /**
  * Lets the broker's metadata catch up before a topic name is resolved, since the topic may have
- * been recreated.
+ * been recreated, and before a coordinator is named.
  */
 @FunctionalInterface
 public interface MetadataBarrier {

@@ -40,6 +40,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 final class WritabilityProbe extends Probe {
   private static final Duration FAULT_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
+  /** The initial view misses a replica that a reassignment has added since. */
+  private static final Duration FIRST_REFRESH_DELAY = Duration.ofMillis(100);
+
   private final Set<TopicPartition> pending = ConcurrentHashMap.newKeySet();
   private final Set<TopicPartition> moved = ConcurrentHashMap.newKeySet();
   private final ClusterView view;
@@ -117,7 +120,12 @@ final class WritabilityProbe extends Probe {
 
   private void refreshLeaders(Duration interval) throws IOException, InterruptedException {
     List<Endpoint> survivors = view.listBrokersExcept(failedBrokerIds);
-    for (Thread.sleep(interval); !recoveryNanos.isDone(); Thread.sleep(interval)) {
+    for (Duration delay = FIRST_REFRESH_DELAY; ; delay = delay.multipliedBy(2)) {
+      delay = delay.compareTo(interval) < 0 ? delay : interval;
+      Thread.sleep(delay);
+      if (recoveryNanos.isDone()) {
+        return;
+      }
       List<String> topicNames = pending.stream().map(TopicPartition::topic).distinct().toList();
       try (ClusterClient client = new ClusterClient(survivors)) {
         groupByBroker(
