@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,7 +52,7 @@ final class TransactionsCommand implements Callable<Integer> {
           "The records of a transaction, on random partitions of one topic. It also commits one offset (default: ${DEFAULT-VALUE}).")
   private int recordCount = 4;
 
-  @Option(names = "--kill-broker", description = "Kills a broker halfway through the measurement.")
+  @Option(names = "--kill-broker", description = "Kills a broker halfway through the measurement, and adds a producer without transactions for comparison.")
   private boolean killsBroker;
 
   @Option(
@@ -68,12 +69,14 @@ final class TransactionsCommand implements Callable<Integer> {
    *
    * @param commit until its commit is acknowledged
    * @param delivery until a {@code read_committed} consumer has one of its records
+   * @param plainWrite until a record outside a transaction is acknowledged, with --kill-broker
    */
   record Result(
       double commitsPerSecond,
       double commitsPerCpuSecond,
       Latencies commit,
       Latencies delivery,
+      @Nullable Latencies plainWrite,
       List<String> violations) {}
 
   @Override
@@ -105,6 +108,9 @@ final class TransactionsCommand implements Callable<Integer> {
     JsonFiles.writeValue(outputDirectory.resolve("transactions.json"), result);
     printLatencies("commit", result.commit());
     printLatencies("delivery", result.delivery());
+    if (result.plainWrite() != null) {
+      printLatencies("plain", result.plainWrite());
+    }
     System.out.printf(
         "%.0f commits/s, %.0f commits per CPU-second of all nodes%n",
         result.commitsPerSecond(), result.commitsPerCpuSecond());
@@ -117,6 +123,9 @@ final class TransactionsCommand implements Callable<Integer> {
     List<NodeEntry> nodes = cluster.readManifest().nodes();
     Duration halfDuration = Duration.ofSeconds(workload.durationSeconds()).dividedBy(2);
     load.startClients();
+    if (killsBroker) {
+      load.startPlainProducer();
+    }
     Thread.sleep(Duration.ofSeconds(workload.warmupSeconds()));
     load.startMeasurement();
     double cpuSeconds = -readCpuSeconds(nodes);
@@ -142,6 +151,7 @@ final class TransactionsCommand implements Callable<Integer> {
         commitCount / cpuSeconds,
         Latencies.fromHistogram(load.getCommitMicros()),
         Latencies.fromHistogram(load.getDeliveryMicros()),
+        killsBroker ? Latencies.fromHistogram(load.getPlainWriteMicros()) : null,
         violations);
   }
 

@@ -35,6 +35,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  */
 public final class TransactionLoad {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(30);
+  private static final int PLAIN_RECORDS_PER_SECOND = 1000;
   private static final int HEADER_BYTES = 2 * Long.BYTES;
 
   private final String servers;
@@ -44,6 +45,7 @@ public final class TransactionLoad {
   private final int recordCount;
   private final Histogram commitMicros = new ConcurrentHistogram(3);
   private final Histogram deliveryMicros = new ConcurrentHistogram(3);
+  private final Histogram plainWriteMicros = new ConcurrentHistogram(3);
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong sentCount = new AtomicLong();
   private final Set<Long> deliveredIds = ConcurrentHashMap.newKeySet();
@@ -73,10 +75,7 @@ public final class TransactionLoad {
         IntStream.range(0, workload.producers()).mapToDouble(TransactionLoad::getWeight).sum();
     for (int index = 0; index < workload.producers(); index++) {
       String name = "bench-" + index;
-      Map<String, Object> config = new HashMap<>(workload.producerConfig());
-      config.putAll(Map.of("bootstrap.servers", servers, "transactional.id", name));
-      var producer =
-          new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+      Producer<byte[], byte[]> producer = createProducer(Map.of("transactional.id", name));
       producer.initTransactions();
       TopicSet.Topic topic = topics.get(index % topics.size());
       double rate = transactionsPerSecond * getWeight(index) / weightSum;
@@ -88,6 +87,13 @@ public final class TransactionLoad {
             consumerThreads.add(violations.createThread(topic.name(), () -> readRecords(topic))));
     consumerThreads.forEach(Thread::start);
     producerThreads.forEach(Thread::start);
+  }
+
+  /** Adds a producer without transactions on the same partitions, whose stall is the baseline. */
+  public void startPlainProducer() {
+    Thread thread = violations.createThread("plain", this::writePlainRecords);
+    producerThreads.add(thread);
+    thread.start();
   }
 
   /** Only the transactions that are scheduled from now on are measured. */
@@ -107,6 +113,10 @@ public final class TransactionLoad {
 
   public Histogram getDeliveryMicros() {
     return deliveryMicros;
+  }
+
+  public Histogram getPlainWriteMicros() {
+    return plainWriteMicros;
   }
 
   /** Waits for the outstanding records, and returns each failure or wrong delivery. */
@@ -133,12 +143,7 @@ public final class TransactionLoad {
     var inputPartition = new TopicPartition(topic.name(), 0);
     try (producer;
         var groupClient = createConsumer(Map.of("group.id", name + "-group"))) {
-      for (long offset = 1; isProducing; ) {
-        if (!schedule.isRecordDue(System.nanoTime())) {
-          LockSupport.parkNanos(
-              Math.min(schedule.getDelayNanos(System.nanoTime()), TimeUnit.SECONDS.toNanos(1)));
-          continue;
-        }
+      for (long offset = 1; waitUntilDue(schedule); ) {
         long scheduledNanos = schedule.takeScheduledNanos();
         producer.beginTransaction();
         for (int count = 0; count < recordCount; count++) {
@@ -163,6 +168,37 @@ public final class TransactionLoad {
     }
   }
 
+  private void writePlainRecords() {
+    var random = new SplittableRandom();
+    var schedule = ArrivalSchedule.createPoisson(() -> PLAIN_RECORDS_PER_SECOND, random.split());
+    try (var producer = createProducer(Map.of())) {
+      while (waitUntilDue(schedule)) {
+        long scheduledNanos = schedule.takeScheduledNanos();
+        TopicSet.Topic topic = topics.get(random.nextInt(topics.size()));
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    topic.name(), random.nextInt(topic.partitionCount()), null, null),
+                (_, error) -> {
+                  if (error == null) {
+                    recordLatency(plainWriteMicros, scheduledNanos);
+                  } else {
+                    violations.addViolation("a plain write failed: " + error);
+                  }
+                });
+      }
+    }
+  }
+
+  /** Returns false once the producers are stopped. */
+  private boolean waitUntilDue(ArrivalSchedule schedule) {
+    while (isProducing && !schedule.isRecordDue(System.nanoTime())) {
+      LockSupport.parkNanos(
+          Math.min(schedule.getDelayNanos(System.nanoTime()), TimeUnit.SECONDS.toNanos(1)));
+    }
+    return isProducing;
+  }
+
   private void readRecords(TopicSet.Topic topic) {
     try (var consumer =
         createConsumer(
@@ -174,7 +210,7 @@ public final class TransactionLoad {
       while (consumerEndNanos == Long.MAX_VALUE
           || (deliveredIds.size() < sentCount.get() && System.nanoTime() < consumerEndNanos)) {
         for (ConsumerRecord<byte[], ByteBuffer> record : consumer.poll(Duration.ofMillis(100))) {
-          // The check that a partition is writable has left records without a value.
+          // The plain producer and the check that a partition is writable send no value.
           if (record.value() == null) {
             continue;
           }
@@ -186,6 +222,13 @@ public final class TransactionLoad {
         }
       }
     }
+  }
+
+  private Producer<byte[], byte[]> createProducer(Map<String, Object> overrides) {
+    Map<String, Object> config = new HashMap<>(workload.producerConfig());
+    config.put("bootstrap.servers", servers);
+    config.putAll(overrides);
+    return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
   private Consumer<byte[], ByteBuffer> createConsumer(Map<String, Object> overrides) {
