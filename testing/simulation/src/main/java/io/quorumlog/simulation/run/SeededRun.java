@@ -136,6 +136,9 @@ final class SeededRun {
     ReplicationFaults sequences = faults.createReplicationFaults(partitions);
     if (profile == FaultProfile.REPLICATION) {
       sequences.start();
+      if (transactionTopic != null) {
+        transactionTopic.setCommitInterceptor(sequences::interruptCommit);
+      }
     }
     if (profile == FaultProfile.PERSISTENT) {
       checkAvailability(cluster, faults.createPersistentFaults(), widePartitions, workloads);

@@ -97,6 +97,31 @@ public final class ReplicationFaults {
     sequence.finish();
   }
 
+  /**
+   * Sometimes delays a coordinator's replication and then crashes it, so that it loses an outcome
+   * that it has appended, while its markers could still leave. Returns whether it does.
+   */
+  public boolean interruptCommit(int coordinatorId) {
+    if (stopped || random.nextInt(20) != 0) {
+      return false;
+    }
+    ClusterNode coordinator = cluster.getBroker(coordinatorId);
+    LOG.info("Delaying the replication of {} before a commit", coordinator);
+    simulator.countEvent("fault.unreplicated_outcome");
+    for (ClusterNode peer : listOtherBrokers(coordinator)) {
+      simulator
+          .getNetwork()
+          .delayService(
+              coordinator.getMachine(),
+              peer.getMachine(),
+              Service.REPLICATION,
+              Duration.ofMillis(500));
+    }
+    simulator.schedule(
+        Duration.ofMillis(random.nextInt(5, 50)), () -> stopBroker(coordinator, 400));
+    return true;
+  }
+
   private void scheduleSequence() {
     expansionHandler = null;
     simulator.schedule(Duration.ofMillis(random.nextInt(100, 500)), this::startSequence);

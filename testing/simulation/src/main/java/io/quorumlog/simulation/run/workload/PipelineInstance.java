@@ -194,9 +194,7 @@ final class PipelineInstance {
       if (choice < 8) {
         endTransaction(false, () -> finish(Errors.NONE));
       } else if (choice < 10) {
-        // The process dies.
-        hasFailed = true;
-        finish(Errors.NETWORK_EXCEPTION);
+        crashInstance();
       } else {
         // A pause can let the commit race with the transaction's timeout.
         simulator.schedule(
@@ -204,6 +202,12 @@ final class PipelineInstance {
             () -> {
               outcome = TransactionLedger.Outcome.UNKNOWN;
               commitNanos = simulator.getNanos();
+              int coordinatorId = topic.cluster.getCoordinatorId(pipeline);
+              if (coordinatorId > 0 && topic.interceptCommit(coordinatorId)) {
+                requests.endTransaction(coordinatorId, producer, true, _ -> {});
+                crashInstance();
+                return;
+              }
               endTransaction(
                   true,
                   () -> {
@@ -212,6 +216,11 @@ final class PipelineInstance {
                   });
             });
       }
+    }
+
+    private void crashInstance() {
+      hasFailed = true;
+      finish(Errors.NETWORK_EXCEPTION);
     }
 
     private void endTransaction(boolean isCommit, Runnable next) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -46,6 +47,7 @@ public final class TransactionTopic {
   private final RunPlan plan;
   private final RandomGenerator random;
   private final List<String> pipelines;
+  private IntPredicate commitInterceptor = _ -> false;
 
   public TransactionTopic(SimulatedCluster cluster, RunPlan plan, boolean isTiered) {
     this.cluster = cluster;
@@ -82,6 +84,18 @@ public final class TransactionTopic {
 
   public List<TopicPartition> getPartitions() {
     return partitions;
+  }
+
+  /**
+   * {@code interceptor} gets the coordinator's id before each commit. If it returns true, the
+   * instance dies once it has sent the request, so that no retry restores a lost outcome.
+   */
+  public void setCommitInterceptor(IntPredicate interceptor) {
+    commitInterceptor = interceptor;
+  }
+
+  boolean interceptCommit(int coordinatorId) {
+    return commitInterceptor.test(coordinatorId);
   }
 
   static String getGroupId(String pipeline) {
