@@ -2,6 +2,7 @@ package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -86,5 +87,16 @@ public final class Commands {
       Files.delete(outputFile);
       Files.delete(errorFile);
     }
+  }
+
+  /** In CI, their absence is a failure. */
+  public static void skipTestUnlessNamespacesAreAvailable() throws Exception {
+    assumeTrue(
+        System.getenv("CI") != null
+            || runProgram(
+                        "", List.of("sh", "-c", "unshare -rn sh -c 'ip link && nft list ruleset'"))
+                    .exitStatus()
+                == 0,
+        "user namespaces, ip or nft are unavailable");
   }
 }

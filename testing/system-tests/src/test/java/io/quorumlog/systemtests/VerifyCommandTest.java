@@ -18,13 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class VerifyCommandTest {
   @BeforeAll
   static void requireNamespaces() throws Exception {
-    assumeTrue(
-        System.getenv("CI") != null
-            || Commands.runProgram(
-                        "", List.of("sh", "-c", "unshare -rn sh -c 'ip link && nft list ruleset'"))
-                    .exitStatus()
-                == 0,
-        "user namespaces, ip or nft are unavailable");
+    Commands.skipTestUnlessNamespacesAreAvailable();
   }
 
   @Test

@@ -103,14 +103,6 @@ final class ClientProcess implements AutoCloseable {
     }
   }
 
-  boolean isRunning() {
-    return process.isAlive();
-  }
-
-  long getPid() {
-    return process.pid();
-  }
-
   void requireRunning() {
     assertThat(process.isAlive()).as(() -> "the client runs; its log:\n" + getLog()).isTrue();
   }

@@ -88,18 +88,8 @@ final class ConnectWorkload implements Workload {
     worker.close();
   }
 
-  /** Starts a worker that runs only the source, with exactly-once support. */
-  static ClientProcess startExactlyOnceSource(String servers, Path directory) throws Exception {
-    String restAddress = "http://127.0.0.1:" + FreePorts.findBasePort(1);
-    ClientProcess worker =
-        startWorker(
-            writeConfig(servers, restAddress, directory, "exactly.once.source.support=enabled"));
-    createConnector(worker, restAddress, "source", NumberConnectors.Source.class, "");
-    return worker;
-  }
-
-  private static Path writeConfig(
-      String servers, String restAddress, Path directory, String extraLine) throws IOException {
+  static Path writeConfig(
+      String servers, String restAddress, Path directory, String extraLines) throws IOException {
     return Files.writeString(
         directory.resolve("worker.properties"),
         """
@@ -116,14 +106,16 @@ final class ConnectWorkload implements Workload {
         plugin.discovery=service_load
         %s
         """
-            .formatted(servers, restAddress, extraLine));
+            .formatted(servers, restAddress, extraLines));
   }
 
   private static ClientProcess startWorker(Path configFile) throws IOException {
-    return new ClientProcess(
-            Driver.createJavaCommand(
-                "org.apache.kafka.connect.cli.ConnectDistributed", configFile.toString()))
-        .stoppingBySignal();
+    return new ClientProcess(createWorkerCommand(configFile)).stoppingBySignal();
+  }
+
+  static List<String> createWorkerCommand(Path configFile) {
+    return Driver.createJavaCommand(
+        "org.apache.kafka.connect.cli.ConnectDistributed", configFile.toString());
   }
 
   private void waitForNumber(int lastNumber, Set<Integer> earlierNumbers) throws Exception {
@@ -139,6 +131,15 @@ final class ConnectWorkload implements Workload {
   private static void createConnector(
       ClientProcess worker, String restAddress, String name, Class<?> type, String extraFields)
       throws Exception {
+    worker.waitUntil(
+        "connector " + name + " is created",
+        () -> tryCreateConnector(restAddress, name, type, extraFields));
+  }
+
+  /** Returns false if the worker is not ready. */
+  static boolean tryCreateConnector(
+      String restAddress, String name, Class<?> type, String extraFields)
+      throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(restAddress + "/connectors/" + name + "/config"))
             .header("Content-Type", "application/json")
@@ -147,16 +148,9 @@ final class ConnectWorkload implements Workload {
                     "{\"connector.class\": \"" + type.getName() + "\"" + extraFields + "}"))
             .build();
     try (HttpClient client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
-      worker.waitUntil(
-          "connector " + name + " is created",
-          () -> {
-            try {
-              return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode()
-                  < 300;
-            } catch (ConnectException e) {
-              return false;
-            }
-          });
+      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() < 300;
+    } catch (ConnectException e) {
+      return false;
     }
   }
 

@@ -65,9 +65,8 @@ enum Driver {
   }
 
   /** Copies {@code topic} exactly once to the topic that has the name of its {@code group.id}. */
-  ClientProcess startCopier(String servers, String topic, List<String> settings)
-      throws IOException {
-    return new ClientProcess(createCommand("copy", servers, topic, settings));
+  List<String> createCopierCommand(String servers, String topic, List<String> settings) {
+    return createCommand("copy", servers, topic, settings);
   }
 
   /** The consumer's group has the name of the topic. */
@@ -153,8 +152,8 @@ enum Driver {
     List<String> program =
         switch (this) {
           case JAVA_4 -> createJavaCommand(JavaDriver.class.getName());
-          case JAVA_3 -> createOldJavaCommand("3.9.1");
-          case JAVA_2 -> createOldJavaCommand("2.8.2");
+          case JAVA_3 -> createOldJavaCommand("3.9.1", JavaDriver.class);
+          case JAVA_2 -> createOldJavaCommand("2.8.2", JavaDriver.class);
           case CONFLUENT_KAFKA -> List.of(python, "clients/confluent_kafka_driver.py");
           case KAFKA_PYTHON -> List.of(python, "clients/kafka_python_driver.py");
           case KAFKAJS -> createNodeCommand("clients/kafkajs_driver.js");
@@ -167,14 +166,15 @@ enum Driver {
         settings.toArray(String[]::new));
   }
 
-  private static List<String> createOldJavaCommand(String version) {
+  /** Returns the command that runs {@code mainClass} with {@code version} of kafka-clients. */
+  static List<String> createOldJavaCommand(String version, Class<?> mainClass, String... arguments) {
     String classPath =
         Stream.concat(
                 Stream.of("target/old-clients/kafka-clients-" + version + ".jar"),
                 Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                     .filter(entry -> !entry.contains("/org/apache/kafka/")))
             .collect(Collectors.joining(File.pathSeparator));
-    return createJavaCommand(classPath, List.of(JavaDriver.class.getName()));
+    return concatenate(createJavaCommand(classPath, List.of(mainClass.getName())), arguments);
   }
 
   private static List<String> appendOptions(

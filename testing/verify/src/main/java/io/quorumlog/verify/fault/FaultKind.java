@@ -1,11 +1,13 @@
 package io.quorumlog.verify.fault;
 
+import io.quorumlog.harness.fault.FaultTargets;
 import io.quorumlog.node.NodeRole;
 import io.quorumlog.verify.history.Event;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /**
  * The faults that a run injects, one at a time. Each stays within what docs/guarantees.md says the
@@ -46,6 +48,8 @@ public enum FaultKind {
   /** About as long as the removal of the active controller takes. */
   private static final int MAX_KILL_DELAY_MILLIS = 200;
 
+  private static final Duration BACKUP_AGE = Duration.ofMillis(1500);
+
   final Event.Scope scope;
   final int brokerCount;
   final int controllerCount;
@@ -56,8 +60,39 @@ public enum FaultKind {
     this.controllerCount = controllerCount;
   }
 
+  /** Selects the nodes of this fault, and copies the disks that it will roll back. */
+  public List<Integer> prepareTargets(FaultyCluster cluster, ClusterHealth health, Random random)
+      throws IOException, InterruptedException {
+    List<Integer> targetIds = selectTargets(cluster, health, random);
+    if (!listBackupIds(targetIds).isEmpty()) {
+      for (int nodeId : listBackupIds(targetIds)) {
+        cluster.backUpDisk(nodeId);
+      }
+      Thread.sleep(BACKUP_AGE);
+      health.waitUntilHealthy();
+    }
+    return targetIds;
+  }
+
+  private List<Integer> selectTargets(FaultyCluster cluster, ClusterHealth health, Random random) {
+    var targets =
+        FaultTargets.shuffleNodes(
+            cluster.listIds(NodeRole.BROKER), cluster.listIds(NodeRole.CONTROLLER), random);
+    List<Integer> controllerIds =
+        switch (scope) {
+          case CONTROLLER_MAJORITY ->
+              targets.controllerIds().subList(0, targets.getMajorityCount());
+          case STANDBY_CONTROLLER ->
+              targets.selectStandbys(health.getActiveControllerId(), controllerCount);
+          case BROKERS, ACTIVE_CONTROLLER, MIXED, ROLLING_UPGRADE ->
+              targets.selectControllers(health.getActiveControllerId(), controllerCount);
+        };
+    return Stream.concat(targets.selectBrokers(brokerCount).stream(), controllerIds.stream())
+        .toList();
+  }
+
   /** Returns the targets whose disks must be copied some time before the fault. */
-  List<Integer> listBackupIds(List<Integer> targetIds) {
+  private List<Integer> listBackupIds(List<Integer> targetIds) {
     return switch (this) {
       case ROLL_BACK_BROKER,
           ROLL_BACK_ACTIVE_CONTROLLER,
@@ -68,7 +103,7 @@ public enum FaultKind {
     };
   }
 
-  void injectFault(FaultyCluster cluster, List<Integer> targetIds, Random random)
+  public void injectFault(FaultyCluster cluster, List<Integer> targetIds, Random random)
       throws IOException, InterruptedException {
     switch (this) {
       case KILL_BROKER,

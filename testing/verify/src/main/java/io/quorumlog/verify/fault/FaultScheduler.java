@@ -22,7 +22,6 @@ import java.util.stream.Stream;
  * the episodes.
  */
 public final class FaultScheduler {
-  private static final Duration BACKUP_AGE = Duration.ofMillis(1500);
   private static final Duration CHANGE_INTERVAL = Duration.ofMillis(40);
   private static final int CHANGE_COUNT_PER_FAILOVER = 5;
   private static final int MIN_HOLD_MILLIS = 200;
@@ -80,14 +79,7 @@ public final class FaultScheduler {
 
   private FaultEpisode runEpisode(FaultKind kind, OperationScheduler operations)
       throws IOException, ExecutionException, InterruptedException {
-    List<Integer> targetIds = selectTargets(kind);
-    if (!kind.listBackupIds(targetIds).isEmpty()) {
-      for (int nodeId : kind.listBackupIds(targetIds)) {
-        cluster.backUpDisk(nodeId);
-      }
-      Thread.sleep(BACKUP_AGE);
-      health.waitUntilHealthy();
-    }
+    List<Integer> targetIds = kind.prepareTargets(cluster, health, random);
     OperationScheduler.StartedOperation operation = operations.startOperation(kind);
     long startMicros = history.getMicros();
     // The number of draws depends on the files of a target, and must not change the later faults.
@@ -127,23 +119,6 @@ public final class FaultScheduler {
       case BROKERS, STANDBY_CONTROLLER, MIXED, ROLLING_UPGRADE ->
           Thread.sleep(random.nextInt(MIN_HOLD_MILLIS, MAX_HOLD_MILLIS));
     }
-  }
-
-  private List<Integer> selectTargets(FaultKind kind) throws InterruptedException {
-    var targets =
-        FaultTargets.shuffleNodes(
-            cluster.listIds(NodeRole.BROKER), cluster.listIds(NodeRole.CONTROLLER), random);
-    List<Integer> controllerIds =
-        switch (kind.scope) {
-          case CONTROLLER_MAJORITY ->
-              targets.controllerIds().subList(0, targets.getMajorityCount());
-          case STANDBY_CONTROLLER ->
-              targets.selectStandbys(health.getActiveControllerId(), kind.controllerCount);
-          case BROKERS, ACTIVE_CONTROLLER, MIXED, ROLLING_UPGRADE ->
-              targets.selectControllers(health.getActiveControllerId(), kind.controllerCount);
-        };
-    return Stream.concat(targets.selectBrokers(kind.brokerCount).stream(), controllerIds.stream())
-        .toList();
   }
 
   private void recordExits() {

@@ -44,6 +44,7 @@ public final class FaultyCluster {
   private final List<NamespaceNetwork.Link> blockedLinks = new ArrayList<>();
   private final Set<Integer> pausedIds = new TreeSet<>();
   private volatile String defaultLauncherPath;
+  private int hostCount;
 
   /**
    * The nodes that a fault has stopped. Guarded by {@code this}, because operations have their own
@@ -82,7 +83,8 @@ public final class FaultyCluster {
                             index < controllerCount ? 1 : 0,
                             index < controllerCount ? 0 : 1))
                 .toList());
-    NamespaceNetwork.createHosts(topology.hosts().size());
+    hostCount = topology.hosts().size();
+    NamespaceNetwork.createHosts(hostCount);
     new ClusterConfigurator(directory)
         .createCluster(topology.planNodes(PORT, RACK_COUNT), _ -> true, overrides);
     processes.startCluster(START_TIMEOUT);
@@ -90,6 +92,18 @@ public final class FaultyCluster {
 
   public String getBootstrapServers() {
     return directory.readManifest().bootstrapServers();
+  }
+
+  /** Returns the address of a new host without a node, for clients that are to be cut off. */
+  public String addClientHost() throws IOException, InterruptedException {
+    NamespaceNetwork.createHost(hostCount);
+    return NamespaceNetwork.getHost(hostCount++);
+  }
+
+  /** Drops the packets from {@code nodeIds} to {@code clientHost}, and back unless {@code oneWay}. */
+  public void cutClientLinks(List<Integer> nodeIds, String clientHost, boolean oneWay)
+      throws IOException, InterruptedException {
+    cutHostLinks(getHosts(nodeIds), List.of(clientHost), oneWay);
   }
 
   /** Kills all nodes. Their logs stay, and their data too if {@code keepData}. */
@@ -100,7 +114,7 @@ public final class FaultyCluster {
     }
   }
 
-  List<Integer> listIds(NodeRole role) {
+  public List<Integer> listIds(NodeRole role) {
     return directory.readManifest().listNodes(role).stream().map(NodeEntry::id).toList();
   }
 
@@ -109,7 +123,7 @@ public final class FaultyCluster {
   }
 
   /** Returns the nodes that are not running although no fault stopped them. */
-  synchronized List<Integer> listExitedIds() {
+  public synchronized List<Integer> listExitedIds() {
     return directory.readManifest().nodes().stream()
         .filter(node -> isExpectedToRun(node) && !processes.isRunning(node))
         .map(NodeEntry::id)
@@ -137,11 +151,16 @@ public final class FaultyCluster {
    */
   void cutLinks(List<Integer> sourceIds, List<Integer> targetIds, boolean oneWay)
       throws IOException, InterruptedException {
-    for (NodeEntry source : getNodes(sourceIds)) {
-      for (NodeEntry target : getNodes(targetIds)) {
-        blockedLinks.add(new NamespaceNetwork.Link(source.host(), target.host()));
+    cutHostLinks(getHosts(sourceIds), getHosts(targetIds), oneWay);
+  }
+
+  private void cutHostLinks(List<String> sourceHosts, List<String> targetHosts, boolean oneWay)
+      throws IOException, InterruptedException {
+    for (String source : sourceHosts) {
+      for (String target : targetHosts) {
+        blockedLinks.add(new NamespaceNetwork.Link(source, target));
         if (!oneWay) {
-          blockedLinks.add(new NamespaceNetwork.Link(target.host(), source.host()));
+          blockedLinks.add(new NamespaceNetwork.Link(target, source));
         }
       }
     }
@@ -234,7 +253,7 @@ public final class FaultyCluster {
   }
 
   /** Heals the network, resumes the paused nodes and starts the stopped ones. */
-  synchronized void undoFaults() throws IOException, InterruptedException {
+  public synchronized void undoFaults() throws IOException, InterruptedException {
     blockedLinks.clear();
     NamespaceNetwork.blockLinks(blockedLinks);
     pausedIds.removeAll(stoppedIds);
@@ -298,6 +317,10 @@ public final class FaultyCluster {
 
   private List<NodeEntry> getNodes(List<Integer> nodeIds) {
     return nodeIds.stream().map(directory.readManifest()::getNode).toList();
+  }
+
+  private List<String> getHosts(List<Integer> nodeIds) {
+    return getNodes(nodeIds).stream().map(NodeEntry::host).toList();
   }
 
   private Path getBackupDirectory(int nodeId) {

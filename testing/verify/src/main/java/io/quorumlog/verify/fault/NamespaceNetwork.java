@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /**
  * Gives each node its own network namespace, routed through this process's namespace, where
- * nftables drops chosen links. Clients run in this namespace and always reach every node.
+ * nftables drops chosen links. Clients in this namespace always reach every node.
  */
 public final class NamespaceNetwork {
   /** The packets from one host to another. */
@@ -42,7 +42,7 @@ public final class NamespaceNetwork {
   }
 
   /** Returns the command prefix that runs a program on {@code host}. */
-  static List<String> getHostCommand(String host) {
+  public static List<String> getHostCommand(String host) {
     return List.of("ip", "netns", "exec", host);
   }
 
@@ -58,6 +58,11 @@ public final class NamespaceNetwork {
     Programs.runProgram("", "mount", "-t", "tmpfs", "tmpfs", "/run");
     Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
     for (int index = 0; index < hostCount; index++) {
+      createHost(index);
+    }
+  }
+
+  static void createHost(int index) throws IOException, InterruptedException {
       String host = getHost(index);
       String gateway = ADDRESS_PREFIX + index + ".1";
       Programs.runProgram(
@@ -84,7 +89,6 @@ public final class NamespaceNetwork {
           host,
           "-batch",
           "-");
-    }
   }
 
   /** Atomically replaces the set of links whose packets are dropped. */
