@@ -52,7 +52,10 @@ final class TransactionsCommand implements Callable<Integer> {
           "The records of a transaction, on random partitions of one topic. It also commits one offset (default: ${DEFAULT-VALUE}).")
   private int recordCount = 4;
 
-  @Option(names = "--kill-broker", description = "Kills a broker halfway through the measurement, and adds a producer without transactions for comparison.")
+  @Option(
+      names = "--kill-broker",
+      description =
+          "Kills a broker halfway through the measurement, and adds a producer without transactions for comparison.")
   private boolean killsBroker;
 
   @Option(

@@ -88,8 +88,8 @@ final class ConnectWorkload implements Workload {
     worker.close();
   }
 
-  static Path writeConfig(
-      String servers, String restAddress, Path directory, String extraLines) throws IOException {
+  static Path writeConfig(String servers, String restAddress, Path directory, String extraLines)
+      throws IOException {
     return Files.writeString(
         directory.resolve("worker.properties"),
         """

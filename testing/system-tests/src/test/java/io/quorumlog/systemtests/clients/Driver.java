@@ -167,7 +167,8 @@ enum Driver {
   }
 
   /** Returns the command that runs {@code mainClass} with {@code version} of kafka-clients. */
-  static List<String> createOldJavaCommand(String version, Class<?> mainClass, String... arguments) {
+  static List<String> createOldJavaCommand(
+      String version, Class<?> mainClass, String... arguments) {
     String classPath =
         Stream.concat(
                 Stream.of("target/old-clients/kafka-clients-" + version + ".jar"),

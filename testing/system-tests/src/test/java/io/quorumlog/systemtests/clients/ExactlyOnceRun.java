@@ -293,16 +293,16 @@ public final class ExactlyOnceRun {
   /** Returns true if there was none. */
   private boolean terminateTransactions() throws Exception {
     try (Admin admin = createAdmin()) {
-    var ongoing =
-        admin
-            .listTransactions(
-                new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING)))
-            .all()
-            .get();
-    for (TransactionListing transaction : ongoing) {
-      admin.forceTerminateTransaction(transaction.transactionalId()).result().get();
-    }
-    return ongoing.isEmpty();
+      var ongoing =
+          admin
+              .listTransactions(
+                  new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING)))
+              .all()
+              .get();
+      for (TransactionListing transaction : ongoing) {
+        admin.forceTerminateTransaction(transaction.transactionalId()).result().get();
+      }
+      return ongoing.isEmpty();
     }
   }
 

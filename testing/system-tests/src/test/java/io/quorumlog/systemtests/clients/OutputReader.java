@@ -22,9 +22,12 @@ final class OutputReader implements AutoCloseable {
     consumer =
         new KafkaConsumer<>(
             Map.of(
-                "bootstrap.servers", servers,
-                "auto.offset.reset", "earliest",
-                "isolation.level", isolationLevel.toString()),
+                "bootstrap.servers",
+                servers,
+                "auto.offset.reset",
+                "earliest",
+                "isolation.level",
+                isolationLevel.toString()),
             new StringDeserializer(),
             new StringDeserializer());
     partitions =

@@ -1,7 +1,5 @@
 package io.quorumlog.verify.fault;
 
-import io.quorumlog.harness.fault.FaultTargets;
-import io.quorumlog.node.NodeRole;
 import io.quorumlog.verify.history.Event;
 import io.quorumlog.verify.history.Event.FaultEpisode;
 import io.quorumlog.verify.history.Event.UnexpectedExit;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Injects faults one at a time, each into a cluster that has recovered from the last, and records

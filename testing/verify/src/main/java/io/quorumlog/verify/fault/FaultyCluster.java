@@ -100,7 +100,9 @@ public final class FaultyCluster {
     return NamespaceNetwork.getHost(hostCount++);
   }
 
-  /** Drops the packets from {@code nodeIds} to {@code clientHost}, and back unless {@code oneWay}. */
+  /**
+   * Drops the packets from {@code nodeIds} to {@code clientHost}, and back unless {@code oneWay}.
+   */
   public void cutClientLinks(List<Integer> nodeIds, String clientHost, boolean oneWay)
       throws IOException, InterruptedException {
     cutHostLinks(getHosts(nodeIds), List.of(clientHost), oneWay);

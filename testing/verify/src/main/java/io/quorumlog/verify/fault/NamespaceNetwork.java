@@ -63,32 +63,32 @@ public final class NamespaceNetwork {
   }
 
   static void createHost(int index) throws IOException, InterruptedException {
-      String host = getHost(index);
-      String gateway = ADDRESS_PREFIX + index + ".1";
-      Programs.runProgram(
-          """
+    String host = getHost(index);
+    String gateway = ADDRESS_PREFIX + index + ".1";
+    Programs.runProgram(
+        """
           netns add %1$s
           link add host%2$d type veth peer name eth0 netns %1$s
           address add %3$s/24 dev host%2$d
           link set host%2$d up
           """
-              .formatted(host, index, gateway),
-          "ip",
-          "-batch",
-          "-");
-      Programs.runProgram(
-          """
+            .formatted(host, index, gateway),
+        "ip",
+        "-batch",
+        "-");
+    Programs.runProgram(
+        """
           link set lo up
           address add %s/24 dev eth0
           link set eth0 up
           route add default via %s
           """
-              .formatted(host, gateway),
-          "ip",
-          "-netns",
-          host,
-          "-batch",
-          "-");
+            .formatted(host, gateway),
+        "ip",
+        "-netns",
+        host,
+        "-batch",
+        "-");
   }
 
   /** Atomically replaces the set of links whose packets are dropped. */
