@@ -43,6 +43,11 @@ public final class FeatureLevels {
    */
   public static final int MANIFEST_FILES = 7;
 
+  /**
+   * The lowest level whose metadata limits request time, partition mutations and connection rates.
+   */
+  public static final int RATE_QUOTAS = 8;
+
   /** The lowest level at which a node may have several data directories: see {@link BrokerIds}. */
   public static final int SEVERAL_DIRECTORIES = 7;
 

@@ -90,7 +90,8 @@ public final class ControllerNode implements Node {
         NodeIdentity.loadOrCreate(
             runtime.getDisk(), NodeIdentity.Role.CONTROLLER, nodeId, loop.getRandom());
     var heaps = new NodeHeaps(nodeId, runtime.getMaxHeapBytes());
-    AdminOperations adminOperations = new TopicAdministration(settings, loop.getRandom(), heaps);
+    AdminOperations adminOperations =
+        new TopicAdministration(settings, loop.getRandom(), heaps, loop::getNanos);
     this.loadReports = new LoadReports(runtime.createEventLoop("balancer"), settings);
     this.balancer =
         new BalancerService(loadReports, settings, TopicSettings.parsePlacement(settings), heaps);

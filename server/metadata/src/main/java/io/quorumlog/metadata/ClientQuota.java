@@ -1,17 +1,55 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.Objects;
 
-/** A byte rate that each broker grants to the clients that {@code key} selects. */
+/**
+ * A rate for the clients that {@code key} selects.
+ *
+ * @param bytesPerSecond in the unit of the key's {@link Kind}. Released levels fix the name.
+ */
 public record ClientQuota(Key key, long bytesPerSecond) {
-  /** The direction of the limited traffic. */
+  /** What is limited. */
   public enum Kind {
+    /** Produced bytes. */
     @WireTag(0)
-    PRODUCE,
+    PRODUCE("producer_byte_rate", 0),
+    /** Fetched bytes. */
     @WireTag(1)
-    FETCH
+    FETCH("consumer_byte_rate", 0),
+    /** Nanoseconds of a broker's event loop. */
+    @WireTag(2)
+    @Since(8)
+    REQUEST_TIME("request_percentage", 7),
+    /** Millionths of a created or deleted partition. */
+    @WireTag(3)
+    @Since(8)
+    MUTATION("controller_mutation_rate", 6),
+    /** New connections. The key has no user, and an IP address in place of the client id. */
+    @WireTag(4)
+    @Since(8)
+    CONNECTION("connection_creation_rate", 0);
+
+    private final String configName;
+    private final int decimalCount;
+
+    Kind(String configName, int decimalCount) {
+      this.configName = configName;
+      this.decimalCount = decimalCount;
+    }
+
+    /** Returns the key in Kafka's API. */
+    public String getConfigName() {
+      return configName;
+    }
+
+    /** Returns the number of stored decimals of a value in Kafka's API. */
+    public int getDecimalCount() {
+      return decimalCount;
+    }
   }
 
   /** How a quota selects users or client ids, in Kafka's order of precedence. */
@@ -27,7 +65,7 @@ public record ClientQuota(Key key, long bytesPerSecond) {
     ABSENT
   }
 
-  /** The entity and the direction. A name is empty unless its match is {@link Match#NAMED}. */
+  /** The entity and the kind. A name is empty unless its match is {@link Match#NAMED}. */
   public record Key(Match userMatch, String userName, Match clientMatch, String clientId, Kind kind)
       implements Comparable<Key> {
     private static final Comparator<Key> ORDER =
@@ -53,6 +91,11 @@ public record ClientQuota(Key key, long bytesPerSecond) {
       return Objects.hash(
           userMatch.ordinal(), userName, clientMatch.ordinal(), clientId, kind.ordinal());
     }
+  }
+
+  /** Returns the rate as Kafka's API states it. */
+  public BigDecimal getConfigValue() {
+    return BigDecimal.valueOf(bytesPerSecond, key.kind.decimalCount).stripTrailingZeros();
   }
 
   public ClientQuota {

@@ -174,13 +174,17 @@ final class ClientConnection implements ConnectionHandler {
     }
     RequestDecoder.Request decoded;
     ClientRequest request;
+    ClientSession outerSession = server.getRequestTimer().switchSession(session);
     try {
       decoded = decoder.decodeFrame(frame);
+      session.selectRequestQuota(decoded.header().clientId());
       request = enqueueRequest(decoded);
     } catch (RuntimeException e) {
       // Kafka's codecs report bad input with several exception types, RuntimeException included.
       abortConnection("protocol.malformed_request", "invalid request: " + e.getMessage());
       return;
+    } finally {
+      server.getRequestTimer().switchSession(outerSession);
     }
     switch (decoded) {
       case RequestDecoder.DecodedRequest small -> runHandler(small, request);
@@ -564,6 +568,7 @@ final class ClientConnection implements ConnectionHandler {
 
   /** Implements {@link RequestContext#runContained}. */
   boolean runContained(Runnable task) {
+    ClientSession outerSession = server.getRequestTimer().switchSession(session);
     try {
       task.run();
       return true;
@@ -572,7 +577,18 @@ final class ClientConnection implements ConnectionHandler {
     } catch (RuntimeException | StackOverflowError e) {
       server.abortConnection(this, "protocol.handler_failure", "a request handler failed", e);
       return false;
+    } finally {
+      server.getRequestTimer().switchSession(outerSession);
     }
+  }
+
+  /** Returns the throttle time that the request quota imposes on a request of {@code apiKey}. */
+  int takeRequestThrottleMillis(ApiKeys apiKey) {
+    if (!session.hasRequestQuota() || RequestDecoder.isAuthenticationApi(apiKey.id)) {
+      return 0;
+    }
+    server.getRequestTimer().chargeElapsedTime();
+    return session.takeRequestThrottleMillis();
   }
 
   /** Uses a task of its own, because a completion may be reported from inside any state change. */

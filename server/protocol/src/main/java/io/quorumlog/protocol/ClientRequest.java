@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.Connection;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -47,6 +48,9 @@ final class ClientRequest implements RequestContext {
   private boolean completed;
   private boolean suspendsReading;
   private boolean pipelined;
+
+  /** The longest throttle of this request, which its response reports. */
+  private int maxThrottleMillis;
 
   /** The encoded response while it waits for its turn. Managed by the connection. */
   @Nullable BufferedResponse bufferedResponse;
@@ -140,6 +144,7 @@ final class ClientRequest implements RequestContext {
   @Override
   public void throttleConnection(int throttleMillis) {
     if (throttleMillis > 0) {
+      maxThrottleMillis = Math.max(maxThrottleMillis, throttleMillis);
       connection.suspendReadingFor(throttleMillis);
     }
   }
@@ -173,7 +178,11 @@ final class ClientRequest implements RequestContext {
           output -> {
             int startIndex = output.writerIndex();
             header.writeResponseHeader(output);
+            int bodyIndex = output.writerIndex();
             encoder.accept(output);
+            if (reportsThrottle()) {
+              output.setInt(bodyIndex, maxThrottleMillis);
+            }
             statistics.responseBytes().addAndGet(output.writerIndex() - startIndex);
           });
     }
@@ -208,6 +217,10 @@ final class ClientRequest implements RequestContext {
       List<byte[]> frameParts = new ArrayList<>(parts.size() + 1);
       frameParts.add(encodeResponseHeader());
       frameParts.addAll(parts);
+      if (reportsThrottle() && parts.getFirst().length >= Integer.BYTES) {
+        frameParts.set(
+            1, ByteBuffer.wrap(parts.getFirst().clone()).putInt(maxThrottleMillis).array());
+      }
       statistics
           .responseBytes()
           .addAndGet(frameParts.stream().mapToLong(part -> part.length).sum());
@@ -228,6 +241,10 @@ final class ClientRequest implements RequestContext {
               transport -> transport.sendStreamedFrame(frameBytes, responseHeader, parts),
               ownBytes));
     }
+  }
+
+  private boolean reportsThrottle() {
+    return maxThrottleMillis > 0 && header.hasLeadingThrottleTime();
   }
 
   private byte[] encodeResponseHeader() {
@@ -370,6 +387,7 @@ final class ClientRequest implements RequestContext {
               .formatted(header.apiKey(), header.correlationId(), header.clientId()));
     }
     completed = true;
+    throttleConnection(connection.takeRequestThrottleMillis(header.apiKey()));
     statistics.durations().recordNanos(connection.getNanos() - startNanos);
     resumeReading();
     connection.handleCompletion(pipelined);

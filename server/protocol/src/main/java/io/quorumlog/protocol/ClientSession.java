@@ -1,8 +1,10 @@
 package io.quorumlog.protocol;
 
 import io.quorumlog.common.config.ClientListener;
+import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.runtime.Connection;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity, rights and quotas of one client connection. The defaults describe an anonymous
@@ -10,6 +12,9 @@ import java.util.function.Consumer;
  */
 public interface ClientSession {
   String ANONYMOUS_PRINCIPAL = "User:ANONYMOUS";
+
+  /** A connection above a rate limit waits at most this long, and is closed otherwise (KIP-612). */
+  int MAX_CONNECTION_DELAY_MILLIS = 1000;
 
   /** Creates the session of each accepted connection. */
   interface Factory {
@@ -80,6 +85,34 @@ public interface ClientSession {
   /** Returns the most record bytes that the quota grants to one Fetch response, at least 1. */
   default int getMaxFetchBytes(String clientId) {
     return Integer.MAX_VALUE;
+  }
+
+  /**
+   * Charges a new connection to the quota of its address. Returns the milliseconds until it may be
+   * served, or {@code TokenBucket.REFUSED}.
+   */
+  default int admitConnection() {
+    return 0;
+  }
+
+  /** Called before each request's handler. Selects the quota of the next three methods. */
+  default void selectRequestQuota(String clientId) {}
+
+  default boolean hasRequestQuota() {
+    return false;
+  }
+
+  /** Counts time of the event loop against the request quota. */
+  default void chargeRequestTime(long nanos) {}
+
+  /** Returns the throttle time of the request quota for a request that is being completed. */
+  default int takeRequestThrottleMillis() {
+    return 0;
+  }
+
+  /** Returns the client's quota for partition mutations, or null if it has none. */
+  default @Nullable MutationQuota findMutationQuota(String clientId, MutationQuota.Mode mode) {
+    return null;
   }
 
   /** Called once, when the connection closes. */

@@ -2,6 +2,7 @@ package io.quorumlog.protocol;
 
 import io.quorumlog.common.LogThrottle;
 import io.quorumlog.common.Timing;
+import io.quorumlog.common.TokenBucket;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -52,6 +53,8 @@ public final class KafkaServer {
   private final int maxRequestBytes;
   private final boolean acceptsDuplicates;
   private int maxConnectionCount;
+  private final TokenBucket connectionRate;
+  private final RequestTimer requestTimer;
   private final long sweepIntervalNanos;
 
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
@@ -99,6 +102,9 @@ public final class KafkaServer {
     maxRequestBytes =
         Math.min(settings.get(ProtocolSettings.MAX_REQUEST_BYTES), memory.getMaxReservedBytes());
     acceptsDuplicates = settings.get(ProtocolSettings.RELEASE_ACCEPTS_DUPLICATES);
+    requestTimer = new RequestTimer(loop);
+    connectionRate =
+        new TokenBucket(settings.get(ProtocolSettings.MAX_CONNECTION_RATE), 1, loop.getNanos());
     setConnectionLimits(settings);
     sweepIntervalNanos =
         settings.get(ProtocolSettings.MAX_IDLE_TIME).toNanos() / Timing.SWEEPS_PER_IDLE_TIME;
@@ -140,6 +146,7 @@ public final class KafkaServer {
 
   /** Applies to the connections that arrive from now on. */
   public void setConnectionLimits(Settings settings) {
+    connectionRate.setRate(settings.get(ProtocolSettings.MAX_CONNECTION_RATE));
     maxConnectionCount = settings.get(ProtocolSettings.MAX_CONNECTIONS);
     maxHostConnectionCount = settings.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP);
     maxCountsByHost = settings.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP_OVERRIDES);
@@ -170,6 +177,10 @@ public final class KafkaServer {
 
   DecodedRequestAdmission getAdmission() {
     return admission;
+  }
+
+  RequestTimer getRequestTimer() {
+    return requestTimer;
   }
 
   BodyDecoder getLoopDecoder() {
@@ -246,12 +257,43 @@ public final class KafkaServer {
           "protocol.connection_limit",
           "max.connections=%d is reached".formatted(maxConnectionCount),
           null);
-    } else {
+    } else if (admitConnection(connection)) {
       transport.setTlsStateListener(tlsStateBytes -> chargeState(connection, tlsStateBytes));
       chargeState(connection, listener.protocol().usesTls() ? Connection.MIN_TLS_STATE_BYTES : 0);
     }
     scheduleSweep();
     return connection;
+  }
+
+  /**
+   * Delays {@code connection} for the rate limits, or closes it and returns false. Its address is
+   * charged first, so that one above its quota does not use up the broker's rate.
+   */
+  private boolean admitConnection(ClientConnection connection) {
+    int hostDelayMillis = connection.getSession().admitConnection();
+    if (hostDelayMillis == TokenBucket.REFUSED) {
+      abortConnection(
+          connection,
+          "protocol.host_connection_rate_limit",
+          "its connection_creation_rate is exceeded",
+          null);
+      return false;
+    }
+    int brokerDelayMillis =
+        connectionRate.reserveToken(loop.getNanos(), ClientSession.MAX_CONNECTION_DELAY_MILLIS);
+    if (brokerDelayMillis == TokenBucket.REFUSED) {
+      abortConnection(
+          connection,
+          "protocol.connection_rate_limit",
+          "max.connection.creation.rate is exceeded",
+          null);
+      return false;
+    }
+    if (hostDelayMillis > 0 || brokerDelayMillis > 0) {
+      runtime.countEvent("protocol.connection_throttled");
+      connection.suspendReadingFor(Math.max(hostDelayMillis, brokerDelayMillis));
+    }
+    return true;
   }
 
   /**

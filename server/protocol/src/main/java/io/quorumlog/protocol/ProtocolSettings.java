@@ -31,9 +31,21 @@ public final class ProtocolSettings {
           ProtocolSettings::parseHostLimits,
           "Other limits for single addresses, as address:count separated by commas.");
 
+  public static final Setting<Integer> MAX_CONNECTION_RATE =
+      Setting.ofInt(
+          "max.connection.creation.rate",
+          Integer.MAX_VALUE,
+          1,
+          Integer.MAX_VALUE,
+          "The most new client connections per second. Further ones wait up to a second, or are closed.");
+
   /** The keys that can also be set dynamically. */
   public static final List<Setting<?>> CONNECTION_LIMITS =
-      List.of(MAX_CONNECTIONS, MAX_CONNECTIONS_PER_IP, MAX_CONNECTIONS_PER_IP_OVERRIDES);
+      List.of(
+          MAX_CONNECTIONS,
+          MAX_CONNECTIONS_PER_IP,
+          MAX_CONNECTIONS_PER_IP_OVERRIDES,
+          MAX_CONNECTION_RATE);
 
   public static final Setting<Duration> MAX_IDLE_TIME =
       Setting.ofMillis(
@@ -94,6 +106,7 @@ public final class ProtocolSettings {
           MAX_CONNECTIONS,
           MAX_CONNECTIONS_PER_IP,
           MAX_CONNECTIONS_PER_IP_OVERRIDES,
+          MAX_CONNECTION_RATE,
           MAX_IDLE_TIME,
           MAX_IN_FLIGHT_REQUESTS,
           MAX_BUFFERED_RESPONSE_BYTES,

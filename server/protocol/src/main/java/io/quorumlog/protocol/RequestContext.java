@@ -1,6 +1,7 @@
 package io.quorumlog.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.runtime.CompositeOutput;
 import java.util.Iterator;
 import java.util.List;
@@ -66,8 +67,25 @@ public interface RequestContext {
     return getSession().getAccess();
   }
 
-  /** Stops reading from the connection for {@code throttleMillis}, which may be 0 (KIP-219). */
+  /**
+   * Stops reading from the connection for {@code throttleMillis}, which may be 0 (KIP-219). A
+   * response that starts with a throttle time reports it, unless it is streamed or composite.
+   */
   default void throttleConnection(int throttleMillis) {}
+
+  /**
+   * Returns the client's quota for partition mutations, or null if it has none.
+   *
+   * @param firstStrictVersion the API's first version with THROTTLING_QUOTA_EXCEEDED
+   */
+  default @Nullable MutationQuota findMutationQuota(int firstStrictVersion) {
+    return getSession()
+        .findMutationQuota(
+            getClientId(),
+            getApiVersion() >= firstStrictVersion
+                ? MutationQuota.Mode.STRICT
+                : MutationQuota.Mode.PERMISSIVE);
+  }
 
   /** Declares whether the connection's next requests can wait for a tick before they are read. */
   default void setInputPaced(boolean paced) {}

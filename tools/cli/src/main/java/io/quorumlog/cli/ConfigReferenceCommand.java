@@ -61,7 +61,7 @@ final class ConfigReferenceCommand implements Runnable {
         NodeRole.CONTROLLER,
         key -> !NodeRole.BROKER.acceptsKey(key) && TopicDefaults.findTopicKey(key) == null);
     System.out.printf(
-        "%n## Dynamic broker keys%n%nThese and the three `max.connections` keys can be stored in the metadata log, which overrides a broker's file. Use `kafka-configs.sh --entity-type brokers`,%nfor one broker or with `--entity-default` for all.%n");
+        "%n## Dynamic broker keys%n%nThese, the three `max.connections` keys and, at level 8, `max.connection.creation.rate` can be stored in the metadata log, which overrides a broker's file. Use `kafka-configs.sh --entity-type brokers`,%nfor one broker or with `--entity-default` for all.%n");
     printRows(BrokerConfigs.ALL.stream());
   }
 

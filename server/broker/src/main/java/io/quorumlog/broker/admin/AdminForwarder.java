@@ -312,6 +312,7 @@ final class AdminForwarder {
     AdminRequest request = translation.requestFactory.apply(slice);
     var audit = new AdminRequestAudit(context, view.getImage());
     sendRequest(
+        context,
         request,
         slice.size(),
         getRemainingNanos(deadlineNanos),
@@ -324,6 +325,7 @@ final class AdminForwarder {
   }
 
   private void sendRequest(
+      RequestContext context,
       AdminRequest request,
       int itemCount,
       long timeoutNanos,
@@ -344,11 +346,15 @@ final class AdminForwarder {
           response -> {
             if (response == null) {
               runtime.countEvent("admin.request_timed_out");
+              callback.accept(Collections.nCopies(itemCount, TIMED_OUT));
+              return;
             }
-            callback.accept(
-                response == null
-                    ? Collections.nCopies(itemCount, TIMED_OUT)
-                    : AdminResponse.CODEC.decodeFromBytes(response).results());
+            AdminResponse decoded = AdminResponse.CODEC.decodeFromBytes(response);
+            if (decoded.throttleMillis() > 0) {
+              runtime.countEvent("security.mutation_throttled");
+              context.throttleConnection(decoded.throttleMillis());
+            }
+            callback.accept(decoded.results());
           });
     }
   }

@@ -142,7 +142,8 @@ record AdminRequestAudit(RequestContext context, ClusterImage image) {
       case SecurityChange.AddAcl(Acl acl) -> describeAcl("create_acl", acl);
       case SecurityChange.RemoveAcl(Acl acl) -> describeAcl("delete_acl", acl);
       case SecurityChange.SetQuota(ClientQuota quota) ->
-          describeQuota("set_quota", quota.key()).addField("value", quota.bytesPerSecond());
+          describeQuota("set_quota", quota.key())
+              .addField("value", quota.getConfigValue().toPlainString());
       case SecurityChange.RemoveQuota(ClientQuota.Key key) -> describeQuota("delete_quota", key);
     };
   }
@@ -172,7 +173,7 @@ record AdminRequestAudit(RequestContext context, ClusterImage image) {
           "quota_" + part.entityType().replace('-', '_'),
           part.entityName() == null ? "<default>" : part.entityName());
     }
-    return line.addField("quota", ClientQuotaHandler.getQuotaName(key.kind()));
+    return line.addField("quota", key.kind().getConfigName());
   }
 
   private AuditLine startPartitionLine(String action, PartitionId partitionId) {

@@ -1,11 +1,13 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.metadata.ClientQuota;
 import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.ClientQuota.Match;
 import io.quorumlog.metadata.SecurityChange;
 import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.ApiBinding;
+import io.quorumlog.protocol.ClientAddresses;
 import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterClientQuotasResponseData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
@@ -25,15 +28,8 @@ import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DescribeClientQuotasRequest;
 
-/**
- * Answers DescribeClientQuotas and AlterClientQuotas (KIP-546), for byte rates of users and client
- * ids.
- */
+/** Answers DescribeClientQuotas and AlterClientQuotas (KIP-546). */
 final class ClientQuotaHandler {
-  /** By the ordinal of {@link Kind}. */
-  private static final List<String> QUOTA_NAMES =
-      List.of("producer_byte_rate", "consumer_byte_rate");
-
   private final SecurityChannel channel;
 
   ClientQuotaHandler(SecurityChannel channel) {
@@ -60,9 +56,11 @@ final class ClientQuotaHandler {
               "The filter has an unknown or repeated entity type, or an unknown match type."));
     }
     Comparator<ClientQuota> entityOrder =
-        Comparator.comparing(quota -> withKind(quota.key(), Kind.PRODUCE));
+        Comparator.comparing(
+            quota ->
+                withKind(quota.key(), isAddress(quota.key()) ? Kind.CONNECTION : Kind.PRODUCE));
     return new ListResponse<>(
-        SortedGroups.streamGroups(image.getQuotas(), entityOrder, QUOTA_NAMES.size())
+        SortedGroups.streamGroups(image.getQuotas(), entityOrder, Kind.values().length)
             .map(ClientQuotaHandler::describeEntity)
             .filter(entry -> matchesFilter(entry.entity(), request)),
         entries -> new DescribeClientQuotasResponseData().setErrorMessage(null).setEntries(entries),
@@ -88,20 +86,20 @@ final class ClientQuotaHandler {
           .values()
           .add(
               new DescribeClientQuotasResponseData.ValueData()
-                  .setKey(getQuotaName(quota.key().kind()))
-                  .setValue((double) quota.bytesPerSecond()));
+                  .setKey(quota.key().kind().getConfigName())
+                  .setValue(quota.getConfigValue().doubleValue()));
     }
     return entry;
-  }
-
-  static String getQuotaName(Kind kind) {
-    return QUOTA_NAMES.get(kind.ordinal());
   }
 
   static List<DescribeClientQuotasResponseData.EntityData> listEntityParts(ClientQuota.Key key) {
     List<DescribeClientQuotasResponseData.EntityData> parts = new ArrayList<>();
     addEntityPart(parts, ClientQuotaEntity.USER, key.userMatch(), key.userName());
-    addEntityPart(parts, ClientQuotaEntity.CLIENT_ID, key.clientMatch(), key.clientId());
+    addEntityPart(
+        parts,
+        isAddress(key) ? ClientQuotaEntity.IP : ClientQuotaEntity.CLIENT_ID,
+        key.clientMatch(),
+        key.clientId());
     return parts;
   }
 
@@ -152,13 +150,14 @@ final class ClientQuotaHandler {
   }
 
   private void alterQuotas(AlterClientQuotasRequestData request, RequestContext context) {
-    channel.forwardChanges(
+    channel.forwardChangesOfCluster(
         context,
         request.entries(),
-        (entry, _) -> {
-          List<SecurityChange> changes = convertEntry(entry);
+        (entry, image) -> {
+          List<SecurityChange> changes = convertEntry(entry, image.getFeatures().level());
           return request.validateOnly() ? List.of() : changes;
         },
+        () -> 0,
         results ->
             new AlterClientQuotasResponseData()
                 .setEntries(results.stream().map(ClientQuotaHandler::convertResult).toList()));
@@ -179,32 +178,65 @@ final class ClientQuotaHandler {
         .setEntity(entity);
   }
 
-  private static List<SecurityChange> convertEntry(AlterClientQuotasRequestData.EntryData entry) {
+  private static List<SecurityChange> convertEntry(
+      AlterClientQuotasRequestData.EntryData entry, int featureLevel) {
     ClientQuota.Key entity = convertEntity(entry.entity());
     Map<Kind, SecurityChange> changes = new TreeMap<>();
     for (AlterClientQuotasRequestData.OpData operation : entry.ops()) {
-      int kindIndex = QUOTA_NAMES.indexOf(operation.key());
-      if (kindIndex < 0) {
-        throw Errors.INVALID_REQUEST.exception(
-            "The supported quotas are %s, not %s.".formatted(QUOTA_NAMES, operation.key()));
-      }
-      if (!operation.remove()
-          && !(operation.value() >= 1 && operation.value() == (double) (long) operation.value())) {
-        throw Errors.INVALID_REQUEST.exception(
-            "%s must be a positive 64-bit integer, got %s."
-                .formatted(operation.key(), operation.value()));
-      }
-      ClientQuota.Key key = withKind(entity, Kind.values()[kindIndex]);
+      ClientQuota.Key key = withKind(entity, findKind(entity, operation.key(), featureLevel));
       if (changes.put(
               key.kind(),
               operation.remove()
                   ? new SecurityChange.RemoveQuota(key)
-                  : new SecurityChange.SetQuota(new ClientQuota(key, (long) operation.value())))
+                  : new SecurityChange.SetQuota(
+                      new ClientQuota(key, convertValue(key.kind(), operation.value()))))
           != null) {
         throw Errors.INVALID_REQUEST.exception("%s is changed twice.".formatted(operation.key()));
       }
     }
     return List.copyOf(changes.values());
+  }
+
+  private static Kind findKind(ClientQuota.Key entity, String configName, int featureLevel) {
+    List<Kind> kinds =
+        Stream.of(Kind.values())
+            .filter(kind -> (kind == Kind.CONNECTION) == isAddress(entity))
+            .toList();
+    List<String> names = kinds.stream().map(Kind::getConfigName).toList();
+    if (!names.contains(configName)) {
+      throw Errors.INVALID_REQUEST.exception(
+          "The quotas of this entity are %s, not %s.".formatted(names, configName));
+    }
+    Kind kind = kinds.get(names.indexOf(configName));
+    if (kind != Kind.PRODUCE && kind != Kind.FETCH && featureLevel < FeatureLevels.RATE_QUOTAS) {
+      throw Errors.INVALID_REQUEST.exception(
+          "%s needs feature level %d, and the cluster is at level %d."
+              .formatted(configName, FeatureLevels.RATE_QUOTAS, featureLevel));
+    }
+    return kind;
+  }
+
+  /**
+   * Returns {@code value} in the unit of {@code kind}. Further decimals of a fraction are rounded.
+   */
+  private static long convertValue(Kind kind, double value) {
+    double scale = Math.pow(10, kind.getDecimalCount());
+    double units = kind.getDecimalCount() == 0 ? value : Math.rint(value * scale);
+    if (!(units >= 1 && units == (double) (long) units)) {
+      throw Errors.INVALID_REQUEST.exception(
+          "%s must be %s, got %s."
+              .formatted(
+                  kind.getConfigName(),
+                  kind.getDecimalCount() == 0
+                      ? "a positive 64-bit integer"
+                      : "from %s to %d".formatted(1 / scale, Long.MAX_VALUE / (long) scale),
+                  value));
+    }
+    return (long) units;
+  }
+
+  private static boolean isAddress(ClientQuota.Key key) {
+    return key.kind() == Kind.CONNECTION;
   }
 
   private static ClientQuota.Key convertEntity(
@@ -221,9 +253,15 @@ final class ClientQuotaHandler {
       } else if (part.entityType().equals(ClientQuotaEntity.CLIENT_ID)
           && key.clientMatch() == Match.ABSENT) {
         key = new ClientQuota.Key(key.userMatch(), key.userName(), match, name, key.kind());
+      } else if (part.entityType().equals(ClientQuotaEntity.IP) && parts.size() == 1) {
+        if (match == Match.NAMED && !ClientAddresses.isCanonicalAddress(name)) {
+          throw Errors.INVALID_REQUEST.exception(
+              "Expected %s, got '%s'.".formatted(ClientAddresses.EXPECTED_FORM, name));
+        }
+        key = new ClientQuota.Key(Match.ABSENT, "", match, name, Kind.CONNECTION);
       } else {
         throw Errors.INVALID_REQUEST.exception(
-            "A quota applies to a user, a client id or both, and names each once.");
+            "A quota applies to an IP address, or to a user, a client id or both, and names each once.");
       }
     }
     if (parts.isEmpty()) {

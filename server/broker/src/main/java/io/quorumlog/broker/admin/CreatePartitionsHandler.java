@@ -20,6 +20,9 @@ import org.apache.kafka.common.protocol.Errors;
  * that is already reached as a repeat.
  */
 final class CreatePartitionsHandler {
+  /** The first version with THROTTLING_QUOTA_EXCEEDED. */
+  private static final int STRICT_QUOTA_VERSION = 3;
+
   private final AdminForwarder controller;
   private final ResponseWorker worker;
 
@@ -35,7 +38,13 @@ final class CreatePartitionsHandler {
             topics,
             topic -> convertTopic(topic, context.getAccess()),
             TopicGrowth::partitionCount,
-            growths -> new GrowTopics(growths, request.validateOnly()));
+            growths ->
+                new GrowTopics(
+                    growths,
+                    request.validateOnly(),
+                    request.validateOnly()
+                        ? null
+                        : context.findMutationQuota(STRICT_QUOTA_VERSION)));
     controller.resolveAndForwardItems(
         context,
         translation,

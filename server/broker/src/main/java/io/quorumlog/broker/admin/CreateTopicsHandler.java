@@ -32,6 +32,9 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** Answers CreateTopics once this broker's image includes the new topics. */
 final class CreateTopicsHandler {
+  /** The first version with THROTTLING_QUOTA_EXCEEDED. */
+  private static final int STRICT_QUOTA_VERSION = 6;
+
   private final MetadataView view;
   private final AdminForwarder controller;
   private final ResponseWorker worker;
@@ -61,7 +64,12 @@ final class CreateTopicsHandler {
             creation -> Math.max(creation.partitionCount(), creation.assignments().size()),
             creations ->
                 new CreateTopics(
-                    creations, request.validateOnly(), context.getSession().getPrincipal()));
+                    creations,
+                    request.validateOnly(),
+                    context.getSession().getPrincipal(),
+                    request.validateOnly()
+                        ? null
+                        : context.findMutationQuota(STRICT_QUOTA_VERSION)));
     controller.resolveAndForwardItems(
         context,
         translation,

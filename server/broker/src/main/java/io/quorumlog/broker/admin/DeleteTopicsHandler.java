@@ -25,6 +25,9 @@ final class DeleteTopicsHandler {
   /** The first version whose clients know TOPIC_DELETION_DISABLED. */
   private static final int DISABLED_ERROR_VERSION = 3;
 
+  /** The first version with THROTTLING_QUOTA_EXCEEDED. */
+  private static final int STRICT_QUOTA_VERSION = 5;
+
   private final AdminForwarder controller;
   private final ResponseWorker worker;
   private final boolean isDeletionEnabled;
@@ -76,7 +79,8 @@ final class DeleteTopicsHandler {
             topics,
             topic -> resolveTopic(topic, context.getAccess()),
             controller::getPartitionCount,
-            DeleteTopics::new);
+            topicIds ->
+                new DeleteTopics(topicIds, context.findMutationQuota(STRICT_QUOTA_VERSION)));
     controller.resolveAndForwardItems(
         context,
         translation,

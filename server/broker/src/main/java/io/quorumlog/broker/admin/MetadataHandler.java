@@ -17,6 +17,7 @@ import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminRequest.CreateTopics;
 import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
+import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
@@ -189,7 +190,15 @@ final class MetadataHandler {
                   List.of());
             },
             _ -> 1,
-            topics -> new CreateTopics(topics, false, context.getSession().getPrincipal()));
+            topics ->
+                new CreateTopics(
+                    topics,
+                    false,
+                    context.getSession().getPrincipal(),
+                    context
+                        .getSession()
+                        .findMutationQuota(
+                            context.getClientId(), MutationQuota.Mode.AUTOMATIC_CREATION)));
     // Later responses on the connection wait behind this one. After a timeout the client asks
     // again.
     controller.forwardItems(

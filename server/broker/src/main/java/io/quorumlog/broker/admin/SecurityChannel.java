@@ -1,6 +1,7 @@
 package io.quorumlog.broker.admin;
 
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.SecurityChange;
 import io.quorumlog.metadata.SecurityImage;
@@ -60,11 +61,26 @@ record SecurityChannel(MetadataView view, AdminForwarder controller, ResponseWor
       BiFunction<T, SecurityImage, List<SecurityChange>> converter,
       LongSupplier preparedBytes,
       Function<List<ItemResult<T>>, ApiMessage> responseBuilder) {
+    forwardChangesOfCluster(
+        context,
+        items,
+        (item, image) -> converter.apply(item, image.getSecurity()),
+        preparedBytes,
+        responseBuilder);
+  }
+
+  /** Like {@link #forwardChanges}, for a {@code converter} that needs the whole image. */
+  <T> void forwardChangesOfCluster(
+      RequestContext context,
+      List<T> items,
+      BiFunction<T, ClusterImage, List<SecurityChange>> converter,
+      LongSupplier preparedBytes,
+      Function<List<ItemResult<T>>, ApiMessage> responseBuilder) {
     controller.prepareAndForwardItems(
         context,
         worker,
         items,
-        image -> convertItems(items, item -> converter.apply(item, image.getSecurity())),
+        image -> convertItems(items, item -> converter.apply(item, image)),
         preparedBytes,
         results -> worker.sendResponse(context, () -> responseBuilder.apply(results)));
   }

@@ -170,6 +170,10 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
             sasl.denials());
   }
 
+  void countEvent(String eventName) {
+    runtime.countEvent(eventName);
+  }
+
   SecurityImage getImage() {
     return image;
   }

@@ -1,9 +1,11 @@
 package io.quorumlog.broker.security;
 
+import io.quorumlog.common.TokenBucket;
 import io.quorumlog.metadata.ClientQuota;
 import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.ClientQuota.Match;
 import io.quorumlog.metadata.SecurityImage;
+import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.Map;
@@ -12,9 +14,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The token buckets of byte-rate quotas. A request is served first and charged afterwards, and its
- * connection is then throttled until the debt is paid (KIP-219). A throttle does not slow a client
- * that reconnects, so the requests of a new connection also need admission before they are served.
+ * The token buckets of the quotas that a broker enforces. A request is served first and charged
+ * afterwards, and its connection is then throttled until the debt is paid (KIP-219). A throttle
+ * does not slow a client that reconnects, so the requests of a new connection also need admission
+ * before they are served.
  */
 final class QuotaAccounts {
   /** A client chooses its id, so a default quota could otherwise create accounts without end. */
@@ -31,6 +34,9 @@ final class QuotaAccounts {
 
   /** Beyond the window, new connections get this share of the quota, so that they do not starve. */
   private static final double NEW_CONNECTION_SHARE = 0.5;
+
+  /** As in Kafka, so that a throttled consumer's heartbeats still arrive in time. */
+  private static final int MAX_REQUEST_THROTTLE_MILLIS = 1000;
 
   private static final double MEAN_SIZE_WEIGHT = 1.0 / 16;
 
@@ -49,21 +55,18 @@ final class QuotaAccounts {
     }
   }
 
-  /** The balance of the clients that share a quota. It holds at most one second's bytes. */
+  /** The balance of the clients that share a quota. It holds at most one second's worth. */
   final class Account {
-    private long bytesPerSecond;
-    private double balanceBytes;
-    private long refillNanos = loop.getNanos();
+    private final TokenBucket bucket;
 
     /** From then on, one request of a new connection is admitted whatever the debt. */
-    private long nextAdmissionNanos = refillNanos;
+    private long nextAdmissionNanos = loop.getNanos();
 
     /** The exponential moving average of the nonzero charges. */
     private double meanChargeBytes;
 
-    private Account(long bytesPerSecond) {
-      this.bytesPerSecond = bytesPerSecond;
-      balanceBytes = (double) bytesPerSecond;
+    private Account(long ratePerSecond) {
+      bucket = new TokenBucket((double) ratePerSecond, 1, loop.getNanos());
     }
 
     /**
@@ -71,18 +74,19 @@ final class QuotaAccounts {
      * milliseconds until its next attempt.
      */
     int admitRequest(int sizeBytes) {
-      refillBalance();
-      double requestSeconds = (double) sizeBytes / (double) bytesPerSecond;
+      long nowNanos = loop.getNanos();
+      bucket.refillBalance(nowNanos);
+      double requestSeconds = sizeBytes / bucket.getRate();
       double delaySeconds =
           Math.min(
               getWeightedDebtSeconds(sizeBytes) - Math.max(0, WINDOW_SECONDS - requestSeconds),
-              (double) (nextAdmissionNanos - refillNanos) / NANOS_PER_SECOND);
+              (double) (nextAdmissionNanos - nowNanos) / NANOS_PER_SECOND);
       if (delaySeconds > 0) {
         runtime.countEvent("security.client_throttled");
         return (int) Math.ceil(delaySeconds * 1000);
       }
       long intervalNanos = (long) (requestSeconds / NEW_CONNECTION_SHARE * NANOS_PER_SECOND);
-      nextAdmissionNanos = Math.max(nextAdmissionNanos, refillNanos + intervalNanos);
+      nextAdmissionNanos = Math.max(nextAdmissionNanos, nowNanos + intervalNanos);
       return 0;
     }
 
@@ -97,19 +101,18 @@ final class QuotaAccounts {
      */
     int chargeBytes(int sizeBytes, ThrottleCounter throttles) {
       refillBalance();
-      balanceBytes -= sizeBytes;
+      bucket.removeTokens(sizeBytes);
       if (sizeBytes > 0) {
         meanChargeBytes +=
             (sizeBytes - meanChargeBytes) * (meanChargeBytes == 0 ? 1 : MEAN_SIZE_WEIGHT);
       }
-      if (balanceBytes >= 0) {
+      if (bucket.getBalance() >= 0) {
         return 0;
       }
       runtime.countEvent("security.client_throttled");
       throttles.count += throttles.isEstablished() ? 0 : 1;
-      double debtMillis = -balanceBytes * 1000 / (double) bytesPerSecond;
       double maxMillis = 1000 * Math.max(WINDOW_SECONDS, getWeightedDebtSeconds(sizeBytes));
-      return (int) Math.ceil(Math.min(debtMillis, maxMillis));
+      return (int) Math.ceil(Math.min(bucket.getDebtMillis(), maxMillis));
     }
 
     /**
@@ -118,7 +121,7 @@ final class QuotaAccounts {
      */
     private double getWeightedDebtSeconds(int sizeBytes) {
       double weight = sizeBytes < meanChargeBytes ? sizeBytes / meanChargeBytes : 1;
-      return -balanceBytes * weight / (double) bytesPerSecond;
+      return -bucket.getBalance() * weight / bucket.getRate();
     }
 
     /**
@@ -126,22 +129,35 @@ final class QuotaAccounts {
      */
     int getMaxResponseBytes() {
       refillBalance();
-      return balanceBytes < (double) -bytesPerSecond
+      return bucket.getBalance() < -bucket.getRate()
           ? 1
-          : Math.clamp(bytesPerSecond, 1, Integer.MAX_VALUE);
+          : Math.clamp((long) bucket.getRate(), 1, Integer.MAX_VALUE);
     }
 
-    /** Returns whether the balance is full, so that a new account would be the same. */
+    /** Its throttles are short, so only a bound keeps the debt from outlasting the load. */
+    void chargeRequestTime(long nanos) {
+      refillBalance();
+      bucket.removeTokens((double) nanos);
+      bucket.limitDebt(WINDOW_SECONDS);
+    }
+
+    int getRequestThrottleMillis() {
+      refillBalance();
+      return Math.min(bucket.getDebtMillis(), MAX_REQUEST_THROTTLE_MILLIS);
+    }
+
+    /** Implements {@link ClientSession#admitConnection}. */
+    int admitConnection() {
+      return bucket.reserveToken(loop.getNanos(), ClientSession.MAX_CONNECTION_DELAY_MILLIS);
+    }
+
     private boolean refillBalance() {
-      long nowNanos = loop.getNanos();
-      double rate = (double) bytesPerSecond;
-      balanceBytes =
-          Math.min(
-              rate, balanceBytes + rate * (double) (nowNanos - refillNanos) / NANOS_PER_SECOND);
-      refillNanos = nowNanos;
-      return balanceBytes >= rate;
+      return bucket.refillBalance(loop.getNanos());
     }
   }
+
+  /** A quota that applies to a client, and the key of the account that the client is charged on. */
+  record Selection(ClientQuota quota, ClientQuota.Key accountKey) {}
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -161,6 +177,12 @@ final class QuotaAccounts {
 
   /** Returns the account of the most specific quota that selects a client, or null if none does. */
   @Nullable Account findAccount(SecurityImage image, String userName, String clientId, Kind kind) {
+    Selection selection = selectQuota(image, userName, clientId, kind);
+    return selection == null ? null : openAccount(selection.accountKey, selection.quota);
+  }
+
+  static @Nullable Selection selectQuota(
+      SecurityImage image, String userName, String clientId, Kind kind) {
     if (image.getQuotas().isEmpty()) {
       return null;
     }
@@ -182,7 +204,7 @@ final class QuotaAccounts {
                   clientMatch,
                   clientMatch == Match.ABSENT ? "" : clientId,
                   kind);
-          return openAccount(key, quota);
+          return new Selection(quota, key);
         }
       }
     }
@@ -209,7 +231,7 @@ final class QuotaAccounts {
         accounts.computeIfAbsent(
             accounts.size() < maxCount || accounts.containsKey(key) ? key : quota.key(),
             _ -> new Account(quota.bytesPerSecond()));
-    account.bytesPerSecond = quota.bytesPerSecond();
+    account.bucket.setRate((double) quota.bytesPerSecond());
     return account;
   }
 }

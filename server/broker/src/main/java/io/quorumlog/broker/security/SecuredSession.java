@@ -1,11 +1,13 @@
 package io.quorumlog.broker.security;
 
+import io.quorumlog.metadata.ClientQuota;
 import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.PrincipalAcls;
 import io.quorumlog.metadata.SecurityImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.runtime.Connection;
 import java.io.IOException;
 import java.util.Objects;
@@ -43,6 +45,7 @@ final class SecuredSession implements ClientSession {
   private long quotaGeneration;
   private QuotaAccounts.@Nullable Account produceAccount;
   private QuotaAccounts.@Nullable Account fetchAccount;
+  private QuotaAccounts.@Nullable Account requestAccount;
 
   SecuredSession(
       ClientSecurity security,
@@ -140,19 +143,66 @@ final class SecuredSession implements ClientSession {
   @Override
   public int chargeProducedBytes(String clientId, int sizeBytes) {
     refreshAccounts(clientId);
-    return produceAccount == null ? 0 : produceAccount.chargeBytes(sizeBytes, throttles);
+    return chargeBytes(produceAccount, sizeBytes);
   }
 
   @Override
   public int chargeFetchedBytes(String clientId, int sizeBytes) {
     refreshAccounts(clientId);
-    return fetchAccount == null ? 0 : fetchAccount.chargeBytes(sizeBytes, throttles);
+    return chargeBytes(fetchAccount, sizeBytes);
   }
 
   @Override
   public int getMaxFetchBytes(String clientId) {
     refreshAccounts(clientId);
     return fetchAccount == null ? Integer.MAX_VALUE : fetchAccount.getMaxResponseBytes();
+  }
+
+  @Override
+  public int admitConnection() {
+    security.quotas.removeFullAccounts();
+    QuotaAccounts.Account account =
+        security.quotas.findAccount(
+            security.getImage(), "", transport.getRemoteHost(), Kind.CONNECTION);
+    return account == null ? 0 : account.admitConnection();
+  }
+
+  @Override
+  public void selectRequestQuota(String clientId) {
+    if (isAuthenticated()) {
+      refreshAccounts(clientId);
+    }
+  }
+
+  @Override
+  public boolean hasRequestQuota() {
+    return requestAccount != null;
+  }
+
+  @Override
+  public void chargeRequestTime(long nanos) {
+    if (requestAccount != null) {
+      requestAccount.chargeRequestTime(nanos);
+    }
+  }
+
+  @Override
+  public int takeRequestThrottleMillis() {
+    int throttleMillis = getRequestThrottleMillis();
+    if (throttleMillis > 0) {
+      security.countEvent("security.request_throttled");
+    }
+    return throttleMillis;
+  }
+
+  @Override
+  public @Nullable MutationQuota findMutationQuota(String clientId, MutationQuota.Mode mode) {
+    QuotaAccounts.Selection selection =
+        QuotaAccounts.selectQuota(security.getImage(), getUserName(), clientId, Kind.MUTATION);
+    return selection == null
+        ? null
+        : new MutationQuota(
+            formatKey(selection.accountKey()), selection.quota().bytesPerSecond(), mode);
   }
 
   @Override
@@ -163,15 +213,42 @@ final class SecuredSession implements ClientSession {
     }
   }
 
+  /** The length of the user name keeps the two names apart. */
+  private static String formatKey(ClientQuota.Key key) {
+    return "%s %s %d %s%s"
+        .formatted(
+            key.userMatch(),
+            key.clientMatch(),
+            key.userName().length(),
+            key.userName(),
+            key.clientId());
+  }
+
+  /** Returns the longer of the throttle times of the bytes and of the request time. */
+  private int chargeBytes(QuotaAccounts.@Nullable Account account, int sizeBytes) {
+    return Math.max(
+        account == null ? 0 : account.chargeBytes(sizeBytes, throttles),
+        getRequestThrottleMillis());
+  }
+
+  private int getRequestThrottleMillis() {
+    return requestAccount == null ? 0 : requestAccount.getRequestThrottleMillis();
+  }
+
+  private String getUserName() {
+    return getPrincipal().substring(USER_PREFIX.length());
+  }
+
   private void refreshAccounts(String clientId) {
     SecurityImage image = security.getImage();
     if (!image.equals(quotaImage)
         || !clientId.equals(quotaClientId)
         || quotaGeneration != security.quotas.getGeneration()) {
-      String userName = getPrincipal().substring(USER_PREFIX.length());
+      String userName = getUserName();
       security.quotas.removeFullAccounts();
       produceAccount = security.quotas.findAccount(image, userName, clientId, Kind.PRODUCE);
       fetchAccount = security.quotas.findAccount(image, userName, clientId, Kind.FETCH);
+      requestAccount = security.quotas.findAccount(image, userName, clientId, Kind.REQUEST_TIME);
       quotaImage = image;
       quotaClientId = clientId;
       quotaGeneration = security.quotas.getGeneration();

@@ -93,6 +93,7 @@ class ConfigApisTest {
               "log.message.timestamp.type=CreateTime DEFAULT_CONFIG",
               "log.retention.bytes=-1 DEFAULT_CONFIG",
               "log.retention.ms=604800000 DEFAULT_CONFIG",
+              "max.connection.creation.rate=2147483647 DEFAULT_CONFIG",
               "max.connections=100000 DEFAULT_CONFIG",
               "max.connections.per.ip=20000 DEFAULT_CONFIG",
               "max.connections.per.ip.overrides= DEFAULT_CONFIG",

@@ -1,5 +1,6 @@
 package io.quorumlog.controller.admin;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.BrokerConfigs;
@@ -32,6 +33,12 @@ final class BrokerConfigChanges {
       } else {
         overrides.put(change.key(), validateValue(brokerId, change));
       }
+    }
+    if (overrides.containsKey(ProtocolSettings.MAX_CONNECTION_RATE.key())
+        && image.getFeatures().level() < FeatureLevels.RATE_QUOTAS) {
+      throw Errors.INVALID_CONFIG.exception(
+          "A dynamic max.connection.creation.rate needs feature level %d."
+              .formatted(FeatureLevels.RATE_QUOTAS));
     }
     // No client could connect to undo this.
     if ("0".equals(overrides.get(ProtocolSettings.MAX_CONNECTIONS_PER_IP.key()))

@@ -41,6 +41,7 @@ import io.quorumlog.protocol.admin.AdminRequest.TopicConfiguration;
 import io.quorumlog.protocol.admin.AdminRequest.TopicCreation;
 import io.quorumlog.protocol.admin.AdminRequest.TopicGrowth;
 import io.quorumlog.protocol.admin.AdminResponse;
+import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.protocol.admin.TopicResult;
 import io.quorumlog.protocol.admin.TopicResult.CreatedTopic;
 import io.quorumlog.protocol.load.LoadReport;
@@ -52,6 +53,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -77,8 +79,11 @@ public final class TopicAdministration implements AdminOperations {
   private final SecurityAdministration security;
   private final ReplicaRepair repair;
   private final HeapAdmission heapAdmission;
+  private final MutationAccounts mutations;
 
-  public TopicAdministration(Settings settings, RandomGenerator random, NodeHeaps heaps) {
+  public TopicAdministration(
+      Settings settings, RandomGenerator random, NodeHeaps heaps, LongSupplier clock) {
+    mutations = new MutationAccounts(clock);
     this.random = random;
     placer = new ReplicaPlacer(TopicSettings.parsePlacement(settings));
     limits =
@@ -98,11 +103,12 @@ public final class TopicAdministration implements AdminOperations {
   @Override
   public Decision<byte[]> decideRequest(
       ClusterImage image, ReplicaAnswers answers, byte[] request) {
+    AdminRequest decoded = AdminRequest.CODEC.decodeFromBytes(request);
     Decision<List<TopicResult>> decision =
-        switch (AdminRequest.CODEC.decodeFromBytes(request)) {
+        switch (decoded) {
           case Synchronize _ -> new Decision<>(List.of(), List.of());
           case CreateTopics creation -> createTopics(image, creation);
-          case GrowTopics(List<TopicGrowth> topics, boolean validateOnly) -> {
+          case GrowTopics(List<TopicGrowth> topics, boolean validateOnly, MutationQuota quota) -> {
             var allocator = new PartitionAllocator(image, placer, limits, 0);
             yield finishAllocation(
                 validateOnly,
@@ -110,8 +116,11 @@ public final class TopicAdministration implements AdminOperations {
                 decideEach(
                     topics,
                     TopicGrowth::topicId,
-                    growth ->
-                        growTopic(image, getTopic(image, growth.topicId()), growth, allocator),
+                    mutations.<TopicGrowth>applyQuota(
+                        image,
+                        quota,
+                        growth ->
+                            growTopic(image, getTopic(image, growth.topicId()), growth, allocator)),
                     records -> heapAdmission.findViolation(image, records)));
           }
           case ConfigureResources(List<ResourceConfiguration> resources, boolean validateOnly) ->
@@ -155,12 +164,18 @@ public final class TopicAdministration implements AdminOperations {
                   brokerIds,
                   brokerId -> brokerId,
                   brokerId -> ElectionAdministration.unregisterEmptyBroker(image, brokerId));
-          case DeleteTopics(List<UUID> topicIds) ->
-              decideEach(topicIds, topicId -> topicId, topicId -> deleteTopic(image, topicId));
+          case DeleteTopics(List<UUID> topicIds, MutationQuota quota) ->
+              decideEach(
+                  topicIds,
+                  topicId -> topicId,
+                  mutations.<UUID>applyQuota(image, quota, topicId -> deleteTopic(image, topicId)));
         };
     return new Decision<>(
         decision.records(),
-        AdminResponse.CODEC.encodeToBytes(new AdminResponse(decision.response())));
+        AdminResponse.CODEC.encodeToBytes(
+            new AdminResponse(
+                decision.response(),
+                mutations.getThrottleMillis(decoded.quota(), decision.response()))));
   }
 
   @Override
@@ -292,7 +307,10 @@ public final class TopicAdministration implements AdminOperations {
         decideEach(
             request.topics(),
             TopicCreation::name,
-            topic -> createTopic(image, topic, request, names, allocator),
+            mutations.<TopicCreation>applyQuota(
+                image,
+                request.quota(),
+                topic -> createTopic(image, topic, request, names, allocator)),
             records -> heapAdmission.findViolation(image, records)));
   }
 

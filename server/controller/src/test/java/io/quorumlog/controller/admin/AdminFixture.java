@@ -31,13 +31,15 @@ import org.apache.kafka.common.protocol.Errors;
 public final class AdminFixture {
   public ClusterImage image = ClusterImages.createEmpty();
   public final NodeHeaps heaps = new NodeHeaps(0, Long.MAX_VALUE);
+  long nowNanos;
+  int lastThrottleMillis;
   private final Random random = new Random(7);
   private final Settings settings;
   private TopicAdministration administration;
 
   public AdminFixture(Map<String, String> settingValues) {
     settings = new Settings(settingValues);
-    administration = new TopicAdministration(settings, random, heaps);
+    administration = new TopicAdministration(settings, random, heaps, () -> nowNanos);
     applyRecords(List.of(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST)));
   }
 
@@ -74,7 +76,7 @@ public final class AdminFixture {
 
   /** Replaces the administration with one that knows only the image. */
   void failOverController() {
-    administration = new TopicAdministration(settings, random, heaps);
+    administration = new TopicAdministration(settings, random, heaps, () -> nowNanos);
   }
 
   public void applyRecords(List<MetadataRecord> records) {
@@ -96,7 +98,9 @@ public final class AdminFixture {
         administration.decideRequest(
             image, (_, _) -> null, AdminRequest.CODEC.encodeToBytes(request));
     applyRecords(decision.records());
-    return AdminResponse.CODEC.decodeFromBytes(decision.response()).results();
+    AdminResponse response = AdminResponse.CODEC.decodeFromBytes(decision.response());
+    lastThrottleMillis = response.throttleMillis();
+    return response.results();
   }
 
   public List<Errors> sendForErrors(AdminRequest request) {

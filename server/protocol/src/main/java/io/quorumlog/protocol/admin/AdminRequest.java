@@ -1,6 +1,7 @@
 package io.quorumlog.protocol.admin;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import java.util.List;
@@ -18,18 +19,37 @@ public sealed interface AdminRequest {
   /** Selects the controller's default partition count or replication factor. */
   int USE_DEFAULT = -1;
 
+  /** Returns the quota that this request's created or deleted partitions are charged to. */
+  default @Nullable MutationQuota quota() {
+    return null;
+  }
+
   /** Changes nothing. Its answer shows that the broker's image includes all earlier changes. */
   @WireTag(1)
   record Synchronize() implements AdminRequest {}
 
   /** Creates topics for {@code principal}, whose topics are placed together. */
   @WireTag(2)
-  record CreateTopics(List<TopicCreation> topics, boolean validateOnly, String principal)
-      implements AdminRequest {}
+  record CreateTopics(
+      List<TopicCreation> topics,
+      boolean validateOnly,
+      String principal,
+      @Since(8) @Nullable MutationQuota quota)
+      implements AdminRequest {
+    public CreateTopics(List<TopicCreation> topics, boolean validateOnly, String principal) {
+      this(topics, validateOnly, principal, null);
+    }
+  }
 
   /** Appends partitions to topics. */
   @WireTag(3)
-  record GrowTopics(List<TopicGrowth> topics, boolean validateOnly) implements AdminRequest {}
+  record GrowTopics(
+      List<TopicGrowth> topics, boolean validateOnly, @Since(8) @Nullable MutationQuota quota)
+      implements AdminRequest {
+    public GrowTopics(List<TopicGrowth> topics, boolean validateOnly) {
+      this(topics, validateOnly, null);
+    }
+  }
 
   /** Changes the configuration overrides of topics and brokers. */
   @WireTag(4)
@@ -38,7 +58,12 @@ public sealed interface AdminRequest {
 
   /** Deletes topics that the broker has seen in a current image, so an absent one is a success. */
   @WireTag(5)
-  record DeleteTopics(List<UUID> topicIds) implements AdminRequest {}
+  record DeleteTopics(List<UUID> topicIds, @Since(8) @Nullable MutationQuota quota)
+      implements AdminRequest {
+    public DeleteTopics(List<UUID> topicIds) {
+      this(topicIds, null);
+    }
+  }
 
   /** Elects the preferred replicas, or else the best logs of partitions that have no candidate. */
   @WireTag(6)

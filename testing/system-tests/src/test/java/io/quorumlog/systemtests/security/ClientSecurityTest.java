@@ -225,13 +225,19 @@ class ClientSecurityTest {
         "ConfigCommand",
         "--alter --user auditor --add-config SCRAM-SHA-512=[iterations=8192,password=%s]"
             .formatted(PASSWORD));
-    runTool("ConfigCommand", "--alter --user auditor --add-config consumer_byte_rate=5000");
+    runTool(
+        "ConfigCommand",
+        "--alter --user auditor --add-config consumer_byte_rate=5000,request_percentage=250.5,controller_mutation_rate=0.5");
     runTool("AclCommand", "--add --allow-principal User:auditor --operation Read --topic ledger");
 
     secured.restartCluster();
 
     assertThat(runTool("ConfigCommand", "--describe --user auditor"))
-        .contains("SCRAM-SHA-512=iterations=8192", "consumer_byte_rate=5000");
+        .contains(
+            "SCRAM-SHA-512=iterations=8192",
+            "consumer_byte_rate=5000",
+            "request_percentage=250.5",
+            "controller_mutation_rate=0.5");
     try (Admin auditor =
         Admin.create(secured.createSaslConfig("SASL_SSL", "PLAIN", "auditor", PASSWORD))) {
       assertThat(auditor.listTopics().names().get()).containsExactly("ledger");
