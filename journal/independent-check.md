@@ -3,6 +3,74 @@
 A model-written check of the documented promises, by a model that wrote none of the code under test. Its harness is `testing/independent-check`
 ([how to run it](../docs/development/testing.md#the-independent-check)). The latest check comes first.
 
+## The check of the data-loss fixes in 0.7.0 (2027-01-10, model-run)
+
+One wrong result was found: [after `recover`, a later commit made an aborted transaction readable](bugs/later-commit-includes-aborted-transaction.md). It is fixed for `transaction.version=2`, and open for the original protocol.
+Nothing else broke a promise. All nodes of a run shared four cores at load averages of 37 to 97, so no time here is a measurement. The scripts were temporary, and are not in the repository.
+
+### Earlier reproductions, at `2f482bdf`
+
+| Case | Result |
+|---|---|
+| An unclean election outside a cut-off ISR | The election does not succeed, so the script stops. The staged case below showed the refusal's text. `HandoverTest.electsOutsideUnregisteredIsrOnlyAfterConfirmation` covers it |
+| A name is reused while its leader is suspended or cut off (two scripts) | `POLICY_VIOLATION` in the first round, as intended. `HandoverTest.releasesNameOnceTheOldReplicasReconnect` covers it |
+| The nine outages, such as a rack's loss at 600,000 partitions | All hold |
+| A rebuild of 5,000 producers in each of 500 partitions, at 512 MiB | Holds |
+| A segment rewrite beside a damaged block | The script no longer causes a rewrite, and does again with `log.wal.bypass.bytes` raised. With 20 kB records all 31 stayed readable. `DamageIsolationTest.rewriteKeepsNeighborsOfDamagedBlockAndReportsIt` covers it |
+
+With its original 10-byte records, that last script read 0 of 31. All three replicas' wrong bytes were then in one segment, and the 31 records fit one block. The guarantees exclude damage to the same block of every replica,
+but a 32 KiB block can hold a long period of a slow partition.
+
+### Staged cases, at `2f482bdf`
+
+Nodes had one or two disks, and the object store was a local mock. librdkafka 2.14 wrote transactions, a third of them aborted, to plain, compacted and tiered topics.
+
+| Case | Result |
+|---|---|
+| `recover` against a cut-off ISR on second disks: after a move, a lower min ISR, unregistration, a controller restart, and `confirm-stopped` of only the first disk | No election while the old leader acknowledged. After its stop, each committed record was in the log, on a former replica's disk or in the bucket |
+| A name's reuse against a cut-off sole replica, also by automatic creation | Refused. Afterwards the new tiered topic served none of the old records |
+| A topic is recreated during a transaction that has sent offsets | The new topic got neither the records nor the offset |
+| Retention is raised while tiered leaders are cut off, but reach the store | Nothing was deleted |
+| `recover-metadata` without any broker's metadata, after moves, creations and a switch to tiering | All records were readable, also remote ones and after another move. Such a topic comes back with `remote.storage.enable=false` |
+| Retries after compaction, retention and upload, through three moves, one to a single replica | Original offsets, and nothing stored twice. A producer that looks like KafkaJS was refused where its batch was gone |
+| `safe-to-stop` with a stopped or paused second disk elsewhere; an ISR on two disks of one node | The stop and the write were refused |
+| DescribeGroups, ListGroups and OffsetFetch at a cut-off coordinator | Errors, and no stale answer |
+| `remove-node` races with a topic's creation on that broker, four times, at `483d2c4c` | Either the removal or the creation was refused |
+| `recover` elects a replica that lacks an abort marker | **The aborted records became readable** |
+
+The retry script failed three times by its own errors: the broker took its connection for KafkaJS, also where it was meant to be Sarama.
+
+### Random faults
+
+Three partitions moved before each fault: a kill of one, two or all nodes, a pause, a cut, or an emptied second disk. One name was deleted, created and written through every node in a loop.
+The check required each committed record once at its offset, no aborted one, all or nothing of an unknown outcome, and the same records in a group's live reads.
+
+| Commit | Seed | Faults | Transactions | Acknowledged records with unique keys | Reuses of the name, and refusals | Violations |
+|---|---|---|---|---|---|---|
+| `2f482bdf` | 1 | 29 | 1,715 | 13,691 | 336, 6 | None |
+| `483d2c4c` | 2 | 27 | 1,300 | 10,374 | 244, 9 | None |
+
+In seed 1 the topic with retention was read too late to require any record. In seed 2 a producer got the fatal `INVALID_TXN_STATE` from EndTxn. The counts of outcomes suggest an abort whose AddPartitionsToTxn had never arrived. It was not traced.
+
+**Not exercised:** the migration page, `rolling-restart`, quotas, Java clients in the staged cases, and power losses. `bench -w standard` at a tenth of its rate overloaded the four cores:
+its first broker kill stalled writes for 45 s, and the run was ended after 330 s without a verdict.
+
+### Tests that changed since `fe1d4cc6`
+
+| Test | Judgement |
+|---|---|
+| `RepairMemoryTest` | As strict. The same byte bound holds per half round trip, in five phases |
+| `BalancerLimitsTest` | As strict. The same limit holds for three times as long, and an expected failure now passes |
+| `SequenceReuseTest` | Valid. A KafkaJS batch that cannot be compared is now refused, as the manual says, and the test requires that nothing is stored |
+| `RandomHistory` | It generates more shapes, and its model follows each partition of a grouped change |
+| `LostMetadataTest` | Valid. Its cases run with and without the brokers' metadata. Six moved to `BrokerWithoutMetadataTest`, and two went with the outdated commit bound that they tested |
+| `FrozenBrokerOperationsTest` | As strict. The dropped parameter named a call that the check no longer makes. An omitted broker is now an error |
+| `RecoveryRun` | Valid. A record in the bucket counts as saved only if an operator has intervened since its acknowledgement |
+| `IncompleteCheckpointTest` | One trim per 1,500 commits is required on average instead of in the first 1,500, and at least ten are verified instead of one. Accepted |
+| `ModelRun` | **Looser than needed.** The bound on the recovered high watermark was relaxed for open segments, but in every run at the latest level. `recoversNoLaterHighWatermarkWithoutOpenSegments` has the exact bound again |
+| The replay of `DELETED_BATCH` | **It had no test.** `DeletedBatchReplayTest` encodes the entries, and follows them through replay, a checkpoint and a copy. It found no defect |
+| `RecordChecker` | **[It took a gap for an expiry](bugs/benchmark-lost-records-counted-as-expired.md).** Fixed. A run in which 219,709 records really expired, under both drivers, had no violation |
+
 ## The check of 0.6.0 (2027-01-10, model-run)
 
 In eight runs with 1,966,090 acknowledged records and 852 faults, no record was lost, stored twice or read wrongly, and no offset query was stale. Staged cases found two
