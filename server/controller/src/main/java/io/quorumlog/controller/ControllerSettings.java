@@ -43,7 +43,7 @@ public final class ControllerSettings {
           1250,
           1,
           100_000,
-          "The most leaderships that return to one broker in one step. Steps are 500 ms apart and start at 4 leaderships. They double up to 128, and further while the event loop and the disk of that broker have not been later than broker.slow.latency.ms, and pause for 5 to 10 s after a delay above broker.session.timeout.ms.");
+          "The most leaderships that return to one broker in one step. Steps are 500 ms apart and start at 4 leaderships. They double up to 128, and further while the event loop and the disk of that broker have not been later than broker.slow.latency.ms, and pause for 5 to 10 s after a delay above broker.session.timeout.ms. On a host with a late broker, one broker in eight gets a step at a time.");
   public static final Setting<Duration> POSITION_CHECKPOINT_INTERVAL =
       Setting.ofMillis(
           "broker.position.checkpoint.interval.ms",

@@ -96,9 +96,10 @@ public record Failback(
       long nowNanos) {
     ChangeBatch batch = new ChangeBatch(image);
     int freeCount = MAX_ENTRY_CHANGE_COUNT;
+    var turns = new HostTurns(image, capacities);
     for (var broker : tracker.getFailbackCandidates().getCandidatesByBrokerId().entrySet()) {
       int brokerId = broker.getKey();
-      if (isCatchingUp(tracker, brokerId, broker.getValue().size())) {
+      if (!turns.hasTurn(brokerId) || isCatchingUp(tracker, brokerId, broker.getValue().size())) {
         continue;
       }
       int doublingSize = Math.max(INITIAL_STEP_SIZE, tracker.getLeaderCount(brokerId));
@@ -112,7 +113,11 @@ public record Failback(
       var topics =
           groupDuePartitions(
               image, links, broker.getValue(), CANDIDATES_PER_CHANGE * stepSize, nowNanos);
-      for (PartitionId partitionId : selectStep(topics, stepSize)) {
+      List<PartitionId> step = selectStep(topics, stepSize);
+      if (!step.isEmpty()) {
+        turns.takeTurn(brokerId);
+      }
+      for (PartitionId partitionId : step) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
         batch.addIsrChange(partitionId, state, brokerId, state.isrMask());
         freeCount--;

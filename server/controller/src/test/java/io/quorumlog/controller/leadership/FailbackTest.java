@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FailbackTest {
   private static final long DELAY_NANOS = 1000;
@@ -55,11 +58,32 @@ class FailbackTest {
         .containsExactly(4, 4, 8, 16, 32, 64, 128, 128, 128, 16);
   }
 
+  @ParameterizedTest
+  @CsvSource({"HIGH, 4", "LIMITED, 0"})
+  void servesBrokersOfLateHostInTurn(Capacity firstCapacity, int expectedLeaderCount) {
+    createDisplacedPartitions(8);
+    int siblingId = 3;
+    registerBroker(siblingId, "host" + RESTARTED_BROKER_ID);
+    createDisplacedTopic(new UUID(4, 4), "sibling", 4, siblingId);
+    Failback failback = createFailback(1250);
+    IntFunction<Capacity> capacities =
+        brokerId -> brokerId == RESTARTED_BROKER_ID ? firstCapacity : Capacity.HIGH;
+
+    for (int step = 0; step < 2; step++) {
+      applyRecords(failback.planBatch(image, tracker, capacities, (_, _) -> null, DELAY_NANOS));
+    }
+    assertThat(tracker.getLeaderCount(RESTARTED_BROKER_ID)).isEqualTo(8);
+    assertThat(tracker.getLeaderCount(siblingId)).isEqualTo(expectedLeaderCount);
+
+    applyRecords(failback.planBatch(image, tracker, capacities, (_, _) -> null, DELAY_NANOS));
+    assertThat(tracker.getLeaderCount(siblingId)).isEqualTo(4);
+  }
+
   @Test
   void movesThePartitionsOfATopicTogether() {
     createDisplacedPartitions(50);
     for (int index = 1; index < 10; index++) {
-      createDisplacedTopic(new UUID(4, index), "topic-" + index, 50);
+      createDisplacedTopic(new UUID(4, index), "topic-" + index, 50, RESTARTED_BROKER_ID);
     }
 
     assertThat(returnAllLeaderships(createFailback(1250), Capacity.HIGH))
@@ -132,30 +156,33 @@ class FailbackTest {
 
   /** Creates partitions whose preferred replica is in sync but does not lead. */
   private void createDisplacedPartitions(int partitionCount) {
-    int[] replicas = {RESTARTED_BROKER_ID, OTHER_BROKER_ID};
-    for (int brokerId : replicas) {
-      var endpoint = new Endpoint("host" + brokerId, 1);
-      var id = new UUID(1, brokerId);
-      applyRecords(
-          List.of(
-              new MetadataRecord.RegisterBroker(
-                  new BrokerRegistration(
-                      brokerId,
-                      brokerId,
-                      id,
-                      id,
-                      endpoint,
-                      endpoint,
-                      "rack",
-                      State.ACTIVE,
-                      0,
-                      false))));
-    }
-    createDisplacedTopic(new UUID(3, 3), "orders", partitionCount);
+    registerBroker(RESTARTED_BROKER_ID, "host" + RESTARTED_BROKER_ID);
+    registerBroker(OTHER_BROKER_ID, "host" + OTHER_BROKER_ID);
+    createDisplacedTopic(new UUID(3, 3), "orders", partitionCount, RESTARTED_BROKER_ID);
   }
 
-  private void createDisplacedTopic(UUID topicId, String name, int partitionCount) {
-    int[] replicas = {RESTARTED_BROKER_ID, OTHER_BROKER_ID};
+  private void registerBroker(int brokerId, String host) {
+    var endpoint = new Endpoint(host, brokerId);
+    var id = new UUID(1, brokerId);
+    applyRecords(
+        List.of(
+            new MetadataRecord.RegisterBroker(
+                new BrokerRegistration(
+                    brokerId,
+                    brokerId,
+                    id,
+                    id,
+                    endpoint,
+                    endpoint,
+                    "rack",
+                    State.ACTIVE,
+                    0,
+                    false))));
+  }
+
+  private void createDisplacedTopic(
+      UUID topicId, String name, int partitionCount, int preferredId) {
+    int[] replicas = {preferredId, OTHER_BROKER_ID};
     applyRecords(
         List.of(
             new MetadataRecord.CreateTopic(topicId, name, Map.of()),
