@@ -29,6 +29,18 @@ By calculation, full 16 MiB objects give that cluster 24 uploads a second. With 
 - **A hung store** must not delay the other partitions of a fetch. So no fetch waits for it: loads fill a cache, and wake the fetch if it still exists.
 - **Deleted topics** need a recorded deletion. If more than 1,000 deletions pass before any collector sees one, its objects stay, and a metric counts the topic.
 
+## A new leader without the store
+
+Only a listing had the timestamps of remote records, so a leader that was elected during an outage failed every lookup by time, and its retention stopped.
+
+| Option | Result |
+|---|---|
+| Each replica takes the maximum of the extents that it drops | Not built. One record from the future would raise it for good, and an upgraded log would never learn the older part |
+| A timestamp in each replication entry | Not built. It costs every append, and changes a frame that is encoded by hand |
+| The leader sends a summary with its offset range, and replicas store it | Built. It is true whenever it arrives, and counts only while it covers the remote range, so it needs no order with evictions |
+
+One maximum lets the remote records expire only together. That is the case which frees disk space: local records cannot expire before them.
+
 ## Who owns the bucket
 
 A restored copy has every id of its original, so it [deleted the original's objects](bugs/copy-deletes-objects.md). Only the last option was built.

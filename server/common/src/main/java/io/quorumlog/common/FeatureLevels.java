@@ -66,6 +66,9 @@ public final class FeatureLevels {
   /** The lowest level whose metadata has a random id for each term of an active controller. */
   public static final int CONTROLLER_TERMS = 8;
 
+  /** The lowest level at which every replica stores the largest timestamp of its remote records. */
+  public static final int REMOTE_SUMMARIES = 8;
+
   /** The lowest level at which large batches bypass the WAL, which then refers to a segment. */
   public static final int OPEN_SEGMENTS = 7;
 

@@ -1,5 +1,6 @@
 package io.quorumlog.replication;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -124,6 +125,9 @@ public interface Replica {
    * leaves those below {@code startOffset} to the object store, which must have them.
    */
   default void expireRecordsBefore(long earliestOffset, long startOffset) {}
+
+  /** Stores {@code summary} on all replicas, if this one leads and the feature level allows it. */
+  default void setRemoteSummary(RemoteSummary summary) {}
 
   /** Returns an earliest offset that the ISR and the ELR have synced under this leader, or 0. */
   default long getCommittedEarliestOffset() {

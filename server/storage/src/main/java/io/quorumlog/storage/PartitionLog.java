@@ -49,6 +49,9 @@ public interface PartitionLog extends ReadableLog {
    */
   void advanceOffsets(long earliestOffset, long startOffset);
 
+  /** Stores {@code summary} unless it ends above the log. The cluster must have its level. */
+  void setRemoteSummary(RemoteSummary summary);
+
   /** Deletes the records below {@code startOffset} in both tiers. */
   default void advanceStartOffset(long startOffset) {
     advanceOffsets(startOffset, startOffset);

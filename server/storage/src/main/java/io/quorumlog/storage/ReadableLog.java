@@ -32,6 +32,11 @@ public interface ReadableLog {
     return getStartOffset() - getEarliestOffset();
   }
 
+  /** Returns the last summary that a leader has made, which may not cover all remote records. */
+  default @Nullable RemoteSummary getRemoteSummary() {
+    return null;
+  }
+
   /** Returns the offset that the next record gets. */
   long getEndOffset();
 

@@ -1,5 +1,6 @@
 package io.quorumlog.tier;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.storage.ReadableLog;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -140,6 +141,26 @@ final class ObjectCatalog {
       offset = spans.get(toIndex++).endOffset();
     }
     return spans.subList(fromIndex, toIndex);
+  }
+
+  /** Returns null unless there are records below {@code endOffset}, and objects have them all. */
+  @Nullable RemoteSummary summarizeRecordsBefore(long endOffset) {
+    long earliestOffset = log.getEarliestOffset();
+    List<Span> included =
+        listAdjacentSpans(earliestOffset).stream()
+            .takeWhile(span -> span.startOffset() < endOffset)
+            .toList();
+    if (earliestOffset >= endOffset
+        || included.isEmpty()
+        || included.getLast().endOffset() < endOffset) {
+      return null;
+    }
+    RemoteObject last = included.getLast().object();
+    return new RemoteSummary(
+        earliestOffset,
+        endOffset,
+        included.stream().mapToLong(span -> span.object().maxTimestampMillis()).max().orElseThrow(),
+        last.isLastBatchDated() && last.endOffset() == endOffset);
   }
 
   /** Returns the spans from the start offset on whose objects can replace the local batches. */

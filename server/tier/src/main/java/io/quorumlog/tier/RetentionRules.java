@@ -1,5 +1,6 @@
 package io.quorumlog.tier;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.metadata.RemoteStorageConfig;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.storage.PartitionLog;
@@ -8,13 +9,15 @@ import java.util.List;
 
 /**
  * Decides, one whole object at a time, what a partition's settings let it remove. Retention stops
- * at an absent object, whose age and size are unknown.
+ * at an absent object, whose age and size are unknown. Without a listing, the remote records can
+ * only expire together.
  */
 final class RetentionRules {
   private final PartitionLog log;
   private final ObjectCatalog catalog;
   private final TopicConfig config;
   private final long nowMillis;
+  private final boolean isListed;
 
   /**
    * @param nowMillis a time that other nodes have confirmed
@@ -22,6 +25,7 @@ final class RetentionRules {
   RetentionRules(TieredPartition partition, TopicConfig config, long nowMillis) {
     this.log = partition.getLog();
     this.catalog = partition.getCatalog();
+    this.isListed = partition.isListed();
     this.config = config;
     this.nowMillis = nowMillis;
   }
@@ -35,6 +39,9 @@ final class RetentionRules {
     // Replication applies retention to a log without remote records.
     if (!config.deletionEnabled() || log.getRemoteOffsetCount() == 0) {
       return offset;
+    }
+    if (!isListed) {
+      return haveAllRemoteRecordsExpired() ? log.getStartOffset() : offset;
     }
     List<Span> spans = catalog.listAdjacentSpans(offset);
     return Math.max(offset, Math.max(findAgeLimit(spans), findSizeLimit(spans)));
@@ -59,10 +66,21 @@ final class RetentionRules {
         .toList();
   }
 
+  private boolean haveAllRemoteRecordsExpired() {
+    RemoteSummary summary = log.getRemoteSummary();
+    return (config.retentionBytes() >= 0 && hasLocalBytes(0, config.retentionBytes()))
+        || (summary != null
+            && summary.coversRemoteRecords(log)
+            && summary.isLastBatchDated()
+            && isOlder(summary.maxTimestampMillis(), config.retentionMillis()));
+  }
+
   private boolean isOlder(Span span, long ageMillis) {
-    return ageMillis >= 0
-        && nowMillis > ageMillis
-        && span.object().maxTimestampMillis() < nowMillis - ageMillis;
+    return isOlder(span.object().maxTimestampMillis(), ageMillis);
+  }
+
+  private boolean isOlder(long timestampMillis, long ageMillis) {
+    return ageMillis >= 0 && nowMillis > ageMillis && timestampMillis < nowMillis - ageMillis;
   }
 
   /** Records without a timestamp expire with the next dated record. */

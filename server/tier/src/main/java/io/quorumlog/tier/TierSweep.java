@@ -1,5 +1,6 @@
 package io.quorumlog.tier;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
@@ -93,6 +94,13 @@ final class TierSweep {
     if (removal.earliestOffset() > log.getEarliestOffset()
         || removal.startOffset() > log.getStartOffset()) {
       removals.add(removal);
+    }
+    RemoteSummary summary =
+        partition
+            .getCatalog()
+            .summarizeRecordsBefore(Math.max(removal.startOffset(), log.getStartOffset()));
+    if (summary != null) {
+      leader.setRemoteSummary(summary);
     }
     return transfers.measureUsage(config);
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.tier;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
@@ -14,8 +15,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One search by timestamp in both tiers. The names of the objects select the one to read, so a
- * search for a recent time needs no request to the store.
+ * One search by timestamp in both tiers. The names of the objects select the one to read, and a
+ * search for a time above the {@link RemoteSummary} needs no listing either.
  */
 final class TimestampLookup {
   /**
@@ -72,7 +73,9 @@ final class TimestampLookup {
   void findMaximum() {
     log.findMaxTimestamp(
         localResult -> {
-          if (localResult instanceof TimestampSearch.Failed || log.getRemoteOffsetCount() == 0) {
+          if (localResult instanceof TimestampSearch.Failed || log.getRemoteOffsetCount() == 0
+              || (localResult instanceof TimestampSearch.Found found
+                  && found.timestampMillis() > getMaxRemoteTimestamp())) {
             completeLookup(localResult);
           } else {
             findRemoteMaximum(localResult);
@@ -117,7 +120,7 @@ final class TimestampLookup {
   /** Runs {@code onScanned} in the task in which the scan reaches the start offset or its match. */
   private void scanRemoteRecords(TimestampScan scan, long fromOffset, Runnable onScanned) {
     long nextOffset = Math.max(fromOffset, log.getEarliestOffset());
-    while (nextOffset < log.getStartOffset() && scan.canMatch(Long.MAX_VALUE)) {
+    while (nextOffset < log.getStartOffset() && scan.canMatch(getMaxRemoteTimestamp())) {
       long offset = nextOffset;
       Runnable retry = () -> scanRemoteRecords(scan, offset, onScanned);
       TieredPartition partition = findPartition();
@@ -153,6 +156,14 @@ final class TimestampLookup {
     if (checkRunning()) {
       onScanned.run();
     }
+  }
+
+  /** Returns an upper bound. */
+  private long getMaxRemoteTimestamp() {
+    RemoteSummary summary = log.getRemoteSummary();
+    return summary != null && summary.coversRemoteRecords(log)
+        ? summary.maxTimestampMillis()
+        : Long.MAX_VALUE;
   }
 
   /** Starts the timeout. Returns null if the search has ended. */

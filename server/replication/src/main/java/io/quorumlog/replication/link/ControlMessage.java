@@ -1,5 +1,6 @@
 package io.quorumlog.replication.link;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.Since;
@@ -171,6 +172,11 @@ public sealed interface ControlMessage {
   /** From a follower: it serves consumers, which wait for each high watermark of the session. */
   @WireTag(40)
   record ReaderNotice(long sessionId) implements ControlMessage {}
+
+  /** From a leader: the summary of its remote records, after each start and each change. */
+  @WireTag(60)
+  @Since(FeatureLevels.REMOTE_SUMMARIES)
+  record RemoteNotice(long sessionId, RemoteSummary summary) implements ControlMessage {}
 
   /** From a leader: withdraws an {@link Open} that may be parked until the partition is known. */
   @WireTag(6)

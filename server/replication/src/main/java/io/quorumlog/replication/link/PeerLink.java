@@ -1,5 +1,6 @@
 package io.quorumlog.replication.link;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -201,6 +202,12 @@ public final class PeerLink {
     }
   }
 
+  public void sendRemoteSummary(long sessionId, RemoteSummary summary) {
+    if (connection.getFeatureLevel() >= FeatureLevels.REMOTE_SUMMARIES) {
+      sendControl(new ControlMessage.RemoteNotice(sessionId, summary));
+    }
+  }
+
   public void sendClock() {
     sendControl(new ControlMessage.Clock(environment.loop().getWallClockMillis()));
   }
@@ -322,6 +329,7 @@ public final class PeerLink {
       case ControlMessage.Open open -> receiveStream.handleOpen(open);
       case ControlMessage.Probe probe -> receiveStream.handleProbe(probe);
       case ControlMessage.Start start -> receiveStream.handleStart(start);
+      case ControlMessage.RemoteNotice notice -> receiveStream.handleRemoteNotice(notice);
       case ControlMessage.Clock clock -> listener.handleClock(peer, clock);
       case ControlMessage.SnapshotData data -> {
         receiveStream.handleSnapshotData(data);

@@ -11,6 +11,8 @@ public interface ReceiveSession {
 
   void handleSnapshotData(ControlMessage.SnapshotData data);
 
+  void handleRemoteNotice(ControlMessage.RemoteNotice notice);
+
   void handleEntry(AppendEntry entry);
 
   void handleLinkClose();

@@ -74,6 +74,13 @@ public final class ReceiveStream {
     }
   }
 
+  void handleRemoteNotice(ControlMessage.RemoteNotice notice) {
+    ReceiveSession session = sessionsById.get(notice.sessionId());
+    if (session != null) {
+      session.handleRemoteNotice(notice);
+    }
+  }
+
   void handleSnapshotData(ControlMessage.SnapshotData data) {
     ReceiveSession session = sessionsById.get(data.sessionId());
     if (session != null) {

@@ -242,6 +242,12 @@ final class FollowerProgress implements Follower, PeerReplica {
     }
   }
 
+  void sendRemoteSummary() {
+    if (session != null) {
+      session.sendRemoteSummary();
+    }
+  }
+
   void sendHighWatermark() {
     if (session != null) {
       session.sendHighWatermark();

@@ -204,6 +204,14 @@ final class FollowerState implements ReceiveSession {
     }
   }
 
+  /** Only a started session's log is known to be a prefix of the leader's. */
+  @Override
+  public void handleRemoteNotice(ControlMessage.RemoteNotice notice) {
+    if (started) {
+      log.setRemoteSummary(notice.summary());
+    }
+  }
+
   @Override
   public void handleLinkClose() {
     replica.handleLeaderLinkClose();

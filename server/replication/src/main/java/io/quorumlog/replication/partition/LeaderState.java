@@ -1,5 +1,7 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -501,6 +503,14 @@ public final class LeaderState implements PartitionLeader {
       log.advanceOffsets(earliestOffset, Math.max(earliestOffset, startOffset));
       environment.runtime().countEvent("replication.records_expired");
       replicateMutation();
+    }
+  }
+
+  void setRemoteSummary(RemoteSummary summary) {
+    if (getStoredFeatureLevel() >= FeatureLevels.REMOTE_SUMMARIES
+        && !summary.equals(log.getRemoteSummary())) {
+      log.setRemoteSummary(summary);
+      followers.forEach(FollowerProgress::sendRemoteSummary);
     }
   }
 

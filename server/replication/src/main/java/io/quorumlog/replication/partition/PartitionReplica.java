@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -218,6 +219,13 @@ public final class PartitionReplica implements Replica {
   public void expireRecordsBefore(long earliestOffset, long startOffset) {
     if (leader != null && leader.isServing()) {
       leader.expireRecordsBefore(earliestOffset, startOffset);
+    }
+  }
+
+  @Override
+  public void setRemoteSummary(RemoteSummary summary) {
+    if (leader != null && leader.isServing()) {
+      leader.setRemoteSummary(summary);
     }
   }
 

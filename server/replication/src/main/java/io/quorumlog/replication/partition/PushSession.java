@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
@@ -193,6 +194,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     finishOpening();
     state = State.LIVE;
     isStarted = true;
+    sendRemoteSummary();
     follower.handleDamageReport(false);
     if (sentOffset < log.getEndOffset()) {
       sendMutations();
@@ -521,6 +523,14 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     sentOffset = start.offset();
     caughtUpOffset = start.caughtUpOffset();
     link.sendControl(start);
+    sendRemoteSummary();
+  }
+
+  void sendRemoteSummary() {
+    RemoteSummary summary = log.getRemoteSummary();
+    if (isStarted && summary != null) {
+      link.sendRemoteSummary(id, summary);
+    }
   }
 
   private void startEntries() {

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -434,6 +435,21 @@ final class WalPartitionLog implements PartitionLog {
         Math.clamp(earliestOffset, getEarliestOffset(), boundedOffset), boundedOffset);
     if (boundedOffset > state.startOffset) {
       applyMutation(WalEntry.Type.START_OFFSET, boundedOffset);
+    }
+  }
+
+  @Override
+  public @Nullable RemoteSummary getRemoteSummary() {
+    return state.remoteSummary;
+  }
+
+  @Override
+  public void setRemoteSummary(RemoteSummary summary) {
+    if (summary.endOffset() <= state.endOffset && !summary.equals(state.remoteSummary)) {
+      store.raiseFeatureLevel(FeatureLevels.REMOTE_SUMMARIES);
+      markStored();
+      wal.appendRemoteSummary(partitionId, summary);
+      state.remoteSummary = summary;
     }
   }
 

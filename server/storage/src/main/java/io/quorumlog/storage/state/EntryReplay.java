@@ -1,5 +1,6 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
@@ -106,6 +107,9 @@ public final class EntryReplay implements AutoCloseable {
         long startOffset = entries.getLong(entryIndex + WalEntry.VALUE);
         queue.log.applyRangeEntry(
             type, new OffsetRange(startOffset, entries.getLong(payloadIndex)));
+      } else if (type == WalEntry.Type.REMOTE_SUMMARY) {
+        queue.log.remoteSummary =
+            RemoteSummary.CODEC.decodeFully(entries.slice(payloadIndex, payloadBytes));
       } else if (type == WalEntry.Type.DELETED_BATCH && payloadBytes == BatchHeader.SIZE_BYTES) {
         queue.log.applyDeletedBatch(entries, payloadIndex, nowMillis);
       }

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -54,7 +55,8 @@ public final class LogState {
       @Since(value = FeatureLevels.STORES_UNREADABLE_RANGES, ignorable = true)
           List<OffsetRange> unreadableRanges,
       @Since(value = FeatureLevels.REMOTE_STORAGE, defaultValue = NO_REMOTE_START)
-          long remoteStartOffset) {
+          long remoteStartOffset,
+      @Since(FeatureLevels.REMOTE_SUMMARIES) @Nullable RemoteSummary remoteSummary) {
     public Stored withExtents(List<Extent> newExtents) {
       return new Stored(
           partitionId,
@@ -77,7 +79,7 @@ public final class LogState {
           snapshot,
           transactions,
           unreadableRanges,
-          remoteStartOffset);
+          remoteStartOffset, remoteSummary);
     }
   }
 
@@ -90,6 +92,9 @@ public final class LogState {
    * written before the start offset changes, so that no prefix of the WAL deletes remote records.
    */
   public long remoteStartOffset = NO_REMOTE_START;
+
+  /** It ends at or below {@link #endOffset}. */
+  public @Nullable RemoteSummary remoteSummary;
 
   public long endOffset;
   public long highWatermark;
@@ -148,6 +153,7 @@ public final class LogState {
     LogState state = new LogState();
     state.startOffset = stored.startOffset();
     state.remoteStartOffset = stored.remoteStartOffset();
+    state.remoteSummary = stored.remoteSummary();
     state.endOffset = stored.endOffset();
     state.highWatermark = stored.highWatermark();
     state.caughtUpEpoch = stored.caughtUpEpoch();
@@ -195,7 +201,7 @@ public final class LogState {
         snapshot.equals(SnapshotState.NONE) ? null : snapshot,
         transactions == null ? null : transactions.toStored(),
         unreadable.hasUnlocatedDamage() ? List.of() : unreadable.ranges(),
-        remoteStartOffset);
+        remoteStartOffset, remoteSummary);
   }
 
   /** See {@link ReadableLog#getEarliestOffset}. */
@@ -392,6 +398,9 @@ public final class LogState {
         lastGapEndOffset = Math.min(lastGapEndOffset, value);
         epochs.truncateTo(value);
         producers.truncateTo(value);
+        if (remoteSummary != null && remoteSummary.endOffset() > value) {
+          remoteSummary = null;
+        }
         truncateTransactions();
       }
       case RESET -> resetTo(value);
@@ -420,7 +429,7 @@ public final class LogState {
         snapshot = new SnapshotState(SnapshotState.Phase.RECEIVING, value);
       }
       case SNAPSHOT_ABANDONED -> abandonSnapshot();
-      case DELETED_BATCH, SNAPSHOT_CHUNK, BLOCK, UNREADABLE_OFFSETS, REPAIRED_OFFSETS -> {}
+      case DELETED_BATCH, SNAPSHOT_CHUNK, BLOCK, UNREADABLE_OFFSETS, REPAIRED_OFFSETS, REMOTE_SUMMARY -> {}
       case DELETE, LOSS_ACKNOWLEDGED, FEATURE_LEVEL ->
           throw new InvariantViolationException(
               "entry type=%s applies to the store, not to a log".formatted(type));
@@ -594,6 +603,7 @@ public final class LogState {
   private void resetTo(long offset) {
     startOffset = offset;
     endOffset = offset;
+    remoteSummary = null;
     highWatermark = offset;
     caughtUpEpoch = ReadableLog.NO_EPOCH;
     hasLostTail = getDamage() != Damage.NONE;

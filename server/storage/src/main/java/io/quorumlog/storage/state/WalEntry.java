@@ -55,6 +55,8 @@ public final class WalEntry {
     REPAIRED_OFFSETS(25),
     /** The value is the {@link LogState#remoteStartOffset}. */
     REMOTE_START_OFFSET(40),
+    /** The payload is the {@link LogState#remoteSummary}. */
+    REMOTE_SUMMARY(42),
     /**
      * The value is the feature level of the later entries and files. A release without that level
      * stops here.

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.wal;
 
+import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -191,6 +192,12 @@ public final class WriteAheadLog {
   public void appendRangeEntry(WalEntry.Type type, PartitionId partitionId, OffsetRange range) {
     appendHeader(type, partitionId, range.startOffset(), Long.BYTES);
     buffer.appendBytes(Unpooled.copyLong(range.endOffset()), 0, Long.BYTES);
+  }
+
+  public void appendRemoteSummary(PartitionId partitionId, RemoteSummary summary) {
+    ByteBuf payload = Unpooled.wrappedBuffer(RemoteSummary.CODEC.encodeToBytes(summary));
+    appendHeader(WalEntry.Type.REMOTE_SUMMARY, partitionId, 0, payload.readableBytes());
+    buffer.appendBytes(payload, 0, payload.readableBytes());
   }
 
   public WalBuffer getBuffer() {
