@@ -1,12 +1,12 @@
 package io.quorumlog.replication;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.RemoteSummary;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;

@@ -1,6 +1,7 @@
 package io.quorumlog.storage;
 
 import io.quorumlog.common.wire.WireCodec;
+
 /**
  * What a replica knows of the timestamps of its records from {@code startOffset} to {@code
  * endOffset} without the object store.

@@ -1,7 +1,7 @@
 package io.quorumlog.tier;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.RemoteSummary;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.quorumlog.tier;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.metadata.RemoteStorageConfig;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.tier.ObjectCatalog.Span;
 import java.util.List;
 

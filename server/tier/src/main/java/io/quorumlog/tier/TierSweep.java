@@ -1,12 +1,12 @@
 package io.quorumlog.tier;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.RemoteSummary;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,5 @@
 package io.quorumlog.tier;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
@@ -8,6 +7,7 @@ import io.quorumlog.runtime.Timer;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
+import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.storage.TimestampScan;
 import io.quorumlog.tier.ObjectCatalog.Span;
 import java.util.concurrent.TimeUnit;
@@ -73,7 +73,8 @@ final class TimestampLookup {
   void findMaximum() {
     log.findMaxTimestamp(
         localResult -> {
-          if (localResult instanceof TimestampSearch.Failed || log.getRemoteOffsetCount() == 0
+          if (localResult instanceof TimestampSearch.Failed
+              || log.getRemoteOffsetCount() == 0
               || (localResult instanceof TimestampSearch.Found found
                   && found.timestampMillis() > getMaxRemoteTimestamp())) {
             completeLookup(localResult);

@@ -4,12 +4,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorumlog.launcher.FreePorts;
 import io.quorumlog.node.s3.S3Settings;
+import io.quorumlog.systemtests.security.Identity;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -35,10 +37,14 @@ public final class SeaweedServer implements AutoCloseable {
 
   private final Process process;
   private final URI endpoint;
+  private final URI secureEndpoint;
+  private final Identity identity;
   private final S3Client client;
 
-  private SeaweedServer(Path directory) throws IOException {
-    int basePort = FreePorts.findBasePort(2 * SERVICES.size());
+  private SeaweedServer(Path directory) throws Exception {
+    int basePort = FreePorts.findBasePort(2 * SERVICES.size() + 1);
+    secureEndpoint = URI.create("https://127.0.0.1:" + (basePort + 2 * SERVICES.size()));
+    identity = Identity.generate(directory, "store");
     Path identities =
         Files.writeString(
             directory.resolve("identities.json"),
@@ -63,6 +69,11 @@ public final class SeaweedServer implements AutoCloseable {
             "-s3",
             "-s3.ip.bind=127.0.0.1",
             "-s3.port.iceberg=0",
+            "-s3.port.https=" + secureEndpoint.getPort(),
+            "-s3.key.file=" + Files.writeString(directory.resolve("key.pem"), identity.keyPem()),
+            "-s3.cert.file="
+                + Files.writeString(
+                    directory.resolve("certificate.pem"), identity.certificatePem()),
             "-s3.localSocket=" + directory.resolve("s3.sock"),
             "-s3.config=" + identities);
     for (String service : SERVICES) {
@@ -109,6 +120,36 @@ public final class SeaweedServer implements AutoCloseable {
         S3Settings.PREFIX.key(), "tier",
         S3Settings.ACCESS_KEY_ID.key(), ACCESS_KEY_ID,
         S3Settings.SECRET_ACCESS_KEY.key(), SECRET_ACCESS_KEY);
+  }
+
+  /** Returns the HTTPS address, whose certificate is self-signed. */
+  public URI getSecureEndpoint() {
+    return secureEndpoint;
+  }
+
+  /** Returns the JVM options with which a broker trusts that certificate. */
+  public String getTrustOptions() {
+    return "-Djavax.net.ssl.trustStore=%s -Djavax.net.ssl.trustStorePassword=%s"
+        .formatted(identity.keyStoreFile(), Identity.STORE_PASSWORD);
+  }
+
+  /** Writes each object to the file that its key names. */
+  public void downloadObjects(Path outputDirectory) throws IOException {
+    for (String key : listKeys()) {
+      Path file = outputDirectory.resolve(key);
+      Files.createDirectories(file.getParent());
+      client.getObject(request -> request.bucket(BUCKET).key(key), file);
+    }
+  }
+
+  /** Reverses {@link #downloadObjects}. */
+  public void uploadObjects(Path inputDirectory) throws IOException {
+    try (Stream<Path> paths = Files.walk(inputDirectory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        String key = inputDirectory.relativize(file).toString();
+        client.putObject(request -> request.bucket(BUCKET).key(key), file);
+      }
+    }
   }
 
   public List<String> listKeys() {

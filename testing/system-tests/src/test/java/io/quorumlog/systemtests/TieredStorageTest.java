@@ -3,6 +3,7 @@ package io.quorumlog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.TemporaryCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,7 +116,9 @@ class TieredStorageTest {
       Clients.waitUntil("retention applies", () -> listOffset(admin, OffsetSpec.earliest()) > 5000);
 
       admin.deleteTopics(List.of(TOPIC)).all().get();
-      Clients.waitUntil("the topic's objects are deleted", () -> server.listKeys().isEmpty());
+      Clients.waitUntil(
+          "the topic's objects are deleted",
+          () -> server.listKeys().stream().allMatch(key -> key.endsWith(".claim")));
     }
   }
 
@@ -138,6 +141,36 @@ class TieredStorageTest {
 
         assertThat(Files.readString(logFile)).doesNotContain("another-secret");
         assertThat(listOffset(admin, OffsetSpec.earliestLocal())).isZero();
+        assertThat(Clients.readValues(cluster, TOPIC)).isEqualTo(committedValues);
+      }
+    }
+  }
+
+  @Test
+  void usesHttpsOnlyWithTrustedCertificate(@TempDir Path directory) throws Exception {
+    try (var server = SeaweedServer.start(directory)) {
+      Map<String, String> settings = createSettings(server.getBrokerSettings());
+      settings.put("remote.log.s3.endpoint", server.getSecureEndpoint().toString());
+      try (var cluster = TemporaryCluster.start(1, 1, settings);
+          Admin admin = Clients.createAdmin(cluster)) {
+        admin
+            .createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1).configs(TOPIC_CONFIG)))
+            .all()
+            .get();
+        writeTransactions(cluster, 1);
+        Path logFile = cluster.getDirectory().getLogFile(1);
+        Clients.waitUntil(
+            "the refusal is logged",
+            () -> Files.readString(logFile).contains("unable to find valid certification path"));
+        assertThat(server.listKeys()).isEmpty();
+
+        cluster.getProcesses().stopNodes(List.of(cluster.getNode(1)));
+        new ClusterProcesses(
+                cluster.getDirectory(),
+                _ -> List.of("env", "QUORUMLOG_JAVA_OPTS=" + server.getTrustOptions()))
+            .startCluster(Duration.ofMinutes(3));
+
+        waitForOffset(admin, OffsetSpec.earliestLocal(), endOffset);
         assertThat(Clients.readValues(cluster, TOPIC)).isEqualTo(committedValues);
       }
     }

@@ -1,11 +1,11 @@
 package io.quorumlog.replication.link;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
+import io.quorumlog.storage.RemoteSummary;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

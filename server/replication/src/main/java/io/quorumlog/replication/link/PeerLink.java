@@ -1,6 +1,5 @@
 package io.quorumlog.replication.link;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -12,6 +11,7 @@ import io.quorumlog.replication.tick.FlushScheduler;
 import io.quorumlog.replication.tick.TickClock;
 import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.Connection;
+import io.quorumlog.storage.RemoteSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,8 +1,7 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
@@ -17,6 +16,7 @@ import io.quorumlog.storage.MarkerBatch;
 import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.RemoteSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

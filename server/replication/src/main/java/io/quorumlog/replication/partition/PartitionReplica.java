@@ -1,6 +1,5 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -14,6 +13,7 @@ import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.RemoteSummary;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

@@ -1,6 +1,5 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
@@ -18,6 +17,7 @@ import io.quorumlog.replication.link.SnapshotTransfers;
 import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.storage.StateSnapshot;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.engine;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -14,6 +13,7 @@ import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.cleaner.CompactionPermit;
 import io.quorumlog.storage.cleaner.CompactionRequest;

@@ -1,6 +1,5 @@
 package io.quorumlog.storage.state;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
@@ -10,6 +9,7 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.MarkerBatch;
 import io.quorumlog.storage.OffsetRange;
+import io.quorumlog.storage.RemoteSummary;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.Map;

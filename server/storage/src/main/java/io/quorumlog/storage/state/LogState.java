@@ -1,6 +1,5 @@
 package io.quorumlog.storage.state;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -13,6 +12,7 @@ import io.quorumlog.storage.OffsetRange;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.Damage;
 import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.storage.file.DamagedDataException;
 import java.util.List;
 import java.util.Objects;
@@ -79,7 +79,8 @@ public final class LogState {
           snapshot,
           transactions,
           unreadableRanges,
-          remoteStartOffset, remoteSummary);
+          remoteStartOffset,
+          remoteSummary);
     }
   }
 
@@ -201,7 +202,8 @@ public final class LogState {
         snapshot.equals(SnapshotState.NONE) ? null : snapshot,
         transactions == null ? null : transactions.toStored(),
         unreadable.hasUnlocatedDamage() ? List.of() : unreadable.ranges(),
-        remoteStartOffset, remoteSummary);
+        remoteStartOffset,
+        remoteSummary);
   }
 
   /** See {@link ReadableLog#getEarliestOffset}. */
@@ -429,7 +431,12 @@ public final class LogState {
         snapshot = new SnapshotState(SnapshotState.Phase.RECEIVING, value);
       }
       case SNAPSHOT_ABANDONED -> abandonSnapshot();
-      case DELETED_BATCH, SNAPSHOT_CHUNK, BLOCK, UNREADABLE_OFFSETS, REPAIRED_OFFSETS, REMOTE_SUMMARY -> {}
+      case DELETED_BATCH,
+          SNAPSHOT_CHUNK,
+          BLOCK,
+          UNREADABLE_OFFSETS,
+          REPAIRED_OFFSETS,
+          REMOTE_SUMMARY -> {}
       case DELETE, LOSS_ACKNOWLEDGED, FEATURE_LEVEL ->
           throw new InvariantViolationException(
               "entry type=%s applies to the store, not to a log".formatted(type));

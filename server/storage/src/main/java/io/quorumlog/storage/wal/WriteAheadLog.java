@@ -1,6 +1,5 @@
 package io.quorumlog.storage.wal;
 
-import io.quorumlog.storage.RemoteSummary;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
@@ -12,6 +11,7 @@ import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.MarkerBatch;
 import io.quorumlog.storage.OffsetRange;
+import io.quorumlog.storage.RemoteSummary;
 import io.quorumlog.storage.RetentionSource;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.state.BatchBlock;

@@ -1,9 +1,9 @@
 package io.quorumlog.simulation.scenarios;
 
-import org.apache.kafka.common.requests.ListOffsetsRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorumlog.launcher.BrokerConnection;
 import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.systemtests.SeaweedServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -72,7 +74,19 @@ final class FormatSample {
 
   static final TopicPartition COPIED = new TopicPartition("copied", 0);
 
+  /** From level 8 on. Its records are only in the objects of {@link #BUCKET_DIRECTORY}. */
+  static final TopicPartition TIERED = new TopicPartition("tiered", 0);
+
+  static final String BUCKET_DIRECTORY = "bucket";
+
   private FormatSample() {}
+
+  static Map<String, String> createSettings(SeaweedServer store) {
+    Map<String, String> settings = new HashMap<>(SETTINGS);
+    settings.putAll(store.getBrokerSettings());
+    settings.put("remote.log.manager.task.interval.ms", "200");
+    return settings;
+  }
 
   /**
    * Sends the batch with {@code sequence} to {@link #ORDERS} on broker 1, and returns its offset,

@@ -13,6 +13,7 @@ import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.node.config.PropertiesReader;
 import io.quorumlog.systemtests.Clients;
 import io.quorumlog.systemtests.Commands;
+import io.quorumlog.systemtests.SeaweedServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
@@ -42,6 +44,7 @@ import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Writes a sample for {@link StoredFormatTest}. Its name keeps it out of the test suite, and
@@ -55,10 +58,13 @@ class FormatSampleGenerator {
   private long producerId;
 
   @Test
-  void writeArchive() throws Exception {
-    cluster = TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.SETTINGS);
+  void writeArchive(@TempDir Path storeDirectory) throws Exception {
+    var store = SeaweedServer.start(storeDirectory);
+    cluster =
+        TemporaryCluster.start(1, FormatSample.BROKER_COUNT, FormatSample.createSettings(store));
     admin = Clients.createAdmin(cluster);
-    try (var _ = cluster;
+    try (var _ = store;
+        var _ = cluster;
         var _ = admin) {
       restartWithoutSecondBroker(/* checkpointsOften= */ true);
       cluster.startStoppedNodes();
@@ -66,6 +72,7 @@ class FormatSampleGenerator {
       writeDivergedRecord();
       writeSecurityAndConfigs();
       writeOrders();
+      writeTieredTopic();
       spillProducers();
       writeCompactedTopic();
       joinAndCommit("classic", 2);
@@ -85,12 +92,14 @@ class FormatSampleGenerator {
       cluster.startStoppedNodes();
       produceOrder(3);
       produceImage(1);
+      produceRemoteRecord(2);
       copyTopicInBlocks();
       commitAndDeleteOffsets();
       writeOpenTransaction();
       startReassignmentToStoppedBroker();
 
       killAllNodes();
+      store.downloadObjects(cluster.getDirectory().path().resolve(FormatSample.BUCKET_DIRECTORY));
       DataArchives.writeArchive(cluster.getDirectory(), Path.of("target/format-sample.zip"));
     }
   }
@@ -201,6 +210,31 @@ class FormatSampleGenerator {
       produceOrder(sequence);
     }
     admin.deleteRecords(Map.of(ORDERS, RecordsToDelete.beforeOffset(1))).all().get();
+  }
+
+  /** The deletion leaves a marker in the store. */
+  private void writeTieredTopic() throws Exception {
+    createTopic(
+        FormatSample.TIERED.topic(),
+        List.of(1, 2),
+        Map.of(
+            "retention.ms", "-1",
+            "remote.storage.enable", "true",
+            "local.retention.ms", "0",
+            "segment.ms", "1"));
+    produceRemoteRecord(0);
+    produceRemoteRecord(1);
+    admin.deleteRecords(Map.of(FormatSample.TIERED, RecordsToDelete.beforeOffset(1))).all().get();
+  }
+
+  private void produceRemoteRecord(long offset) throws Exception {
+    produceRecord(FormatSample.TIERED.topic(), "key", "remote-" + offset);
+    var request = Map.of(FormatSample.TIERED, OffsetSpec.earliestLocal());
+    waitUntil(
+        "the record is only remote",
+        () ->
+            admin.listOffsets(request).partitionResult(FormatSample.TIERED).get().offset()
+                > offset);
   }
 
   private void writeTopicToCopy() throws Exception {

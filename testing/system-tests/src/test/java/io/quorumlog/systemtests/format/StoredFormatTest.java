@@ -12,7 +12,10 @@ import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.systemtests.Clients;
 import io.quorumlog.systemtests.Commands;
+import io.quorumlog.systemtests.NodeHttp;
+import io.quorumlog.systemtests.SeaweedServer;
 import io.quorumlog.systemtests.security.SecuredCluster;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +33,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -57,6 +61,40 @@ class StoredFormatTest {
     return IntStream.rangeClosed(2, FeatureLevels.LATEST)
         .mapToObj(number -> Arguments.of("format-0.%d.zip".formatted(number), number))
         .toList();
+  }
+
+  static IntStream listTieredLevels() {
+    return IntStream.rangeClosed(FeatureLevels.REMOTE_SUMMARIES, FeatureLevels.LATEST);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTieredLevels")
+  void readsRemoteRecords(int sampleLevel, @TempDir Path storeDirectory) throws Exception {
+    try (var store = SeaweedServer.start(storeDirectory);
+        var cluster =
+            TemporaryCluster.start(
+                1, FormatSample.BROKER_COUNT, FormatSample.createSettings(store))) {
+      restoreData(cluster, "format-0.%d.zip".formatted(sampleLevel));
+      cluster.startStoppedNodes();
+      confirmBrokersStopped(cluster);
+      try (var consumer = Clients.createConsumer(cluster, Map.of())) {
+        // The bucket is still empty, so this needs the stored summary.
+        assertThat(consumer.offsetsForTimes(Map.of(FormatSample.TIERED, Long.MAX_VALUE)))
+            .containsEntry(FormatSample.TIERED, null);
+      }
+
+      store.uploadObjects(cluster.getDirectory().path().resolve(FormatSample.BUCKET_DIRECTORY));
+
+      assertThat(store.listKeys()).anyMatch(key -> key.endsWith(".deleted"));
+      assertThat(readValues(cluster, FormatSample.TIERED.topic()))
+          .containsExactly("remote-1", "remote-2");
+      waitUntil(
+          "the claim of the sample's addresses is found",
+          () ->
+              NodeHttp.fetchText(cluster, 1, "/metrics")
+                  .lines()
+                  .anyMatch(line -> line.matches("quorumlog_tier_foreign_claims.* [1-9].*")));
+    }
   }
 
   @Test
@@ -117,6 +155,9 @@ class StoredFormatTest {
       if (sampleLevel >= FeatureLevels.BLOCK_ENTRIES) {
         topicNames.add(FormatSample.COPIED.topic());
       }
+      if (sampleLevel >= FeatureLevels.REMOTE_SUMMARIES) {
+        topicNames.add(FormatSample.TIERED.topic());
+      }
       checkSample(cluster, topicNames, sampleLevel);
       if (sampleLevel >= FeatureLevels.BLOCK_ENTRIES) {
         assertThat(readValues(cluster, FormatSample.COPIED.topic()))
@@ -175,10 +216,7 @@ class StoredFormatTest {
     long producerId = readProducerId(cluster);
     cluster.startStoppedNodes();
     if (sampleLevel >= FeatureLevels.RECORDS_HANDOVERS) {
-      // The sample's brokers were killed, and now start at other addresses.
-      Commands.runQuorumlog(
-              "confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 1, 2)
-          .getSuccessfulOutput();
+      confirmBrokersStopped(cluster);
     }
 
     try (Admin admin = Clients.createAdmin(cluster)) {
@@ -192,6 +230,13 @@ class StoredFormatTest {
         checkGroups(admin);
       }
     }
+  }
+
+  /** The sample's brokers were killed, and now start at other addresses. */
+  private static void confirmBrokersStopped(TemporaryCluster cluster) throws Exception {
+    Commands.runQuorumlog(
+            "confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 1, 2)
+        .getSuccessfulOutput();
   }
 
   private static void raiseLevelAndRestart(TemporaryCluster cluster, Admin admin) throws Exception {

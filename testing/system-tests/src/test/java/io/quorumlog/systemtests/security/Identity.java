@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Map;
 
 /** A key with a self-signed certificate for 127.0.0.1, as a PKCS12 file and as PEM text. */
-record Identity(Path keyStoreFile, String keyPem, String certificatePem) {
-  static final String STORE_PASSWORD = "store-password-4417";
+public record Identity(Path keyStoreFile, String keyPem, String certificatePem) {
+  public static final String STORE_PASSWORD = "store-password-4417";
 
-  static Identity generate(Path directory, String name) throws Exception {
+  public static Identity generate(Path directory, String name) throws Exception {
     return generate(directory, name, "+0d");
   }
 
