@@ -48,3 +48,11 @@ the client that it hits, and a debt is capped at 11 s. Work on workers and in th
 those four bytes instead of changing each handler.
 
 **Connections.** Kafka stops accepting. Here a connection's reads are suspended, which does not stop its TLS handshake, so the queue is bounded to a second of the rate, and the rest is closed before any TLS work.
+
+## What was measured
+
+With `-Xlog:class+load`, a default broker and controller load no class of Nimbus or of `JwksTokenVerifier`. In one manual run, a librdkafka 2.14.1 producer with tokens of 6 s authenticated again 8 times in 20 s,
+and all its 200 records were acknowledged without an error.
+
+The cost of the unused features was not benchmarked. By the code, a request gains a few null checks and comparisons of references, and no clock read or allocation.
+The seeded runs set no quota and use no SASL, so only tests of single components and of real processes cover them.
