@@ -31,6 +31,11 @@ public final class LivenessMonitor {
   /** How long a metadata barrier waits for the decision on a disconnected broker. */
   private static final int CRASH_WAIT_TICK_COUNT = 4;
 
+  /** Second entries for this many brokers take about a tick (journal/time-at-full-size.md). */
+  private static final int FAILURES_PER_HOLD_TICK = 8;
+
+  private static final int MAX_HOLD_TICK_COUNT = 8;
+
   /** The period, of 30 s by default, after which a connection without frames is closed. */
   private static final int TICKS_PER_CLEANUP = 1200;
 
@@ -73,8 +78,8 @@ public final class LivenessMonitor {
 
   private long lastFencingNanos = PauseAwareClock.NEVER;
 
-  /** Until when the failures that are already decided may wait for others. */
-  private long holdEndNanos = PauseAwareClock.NEVER;
+  /** Since when the failures that are already decided wait for others, and for echoes. */
+  private long holdStartNanos = PauseAwareClock.NEVER;
 
   public LivenessMonitor(
       EventLoop loop,
@@ -149,6 +154,7 @@ public final class LivenessMonitor {
           leaderEpoch = newLeaderEpoch;
           isActive = leaderId == nodeId;
           isDecisionInFlight = false;
+          holdStartNanos = PauseAwareClock.NEVER;
           server.setLeader(newLeaderEpoch, leaderId, isActive);
           standbys.closeConnections();
           crashDetector.setDisconnectedBrokers(List.of());
@@ -269,6 +275,10 @@ public final class LivenessMonitor {
                     table.observeProcess(broker.incarnationId()).status() == Status.DISCONNECTED)
             .toList();
     crashDetector.setDisconnectedBrokers(disconnectedBrokers);
+    if (holdStartNanos == PauseAwareClock.NEVER) {
+      // During a hold, this would discard the echoes that it has waited for.
+      survivalCheck.removeExpiredRounds();
+    }
     if (hasRecentDisconnect()) {
       // The echoes then travel while the port is probed.
       survivalCheck.startRounds(disconnectedBrokers, detector.getImage());
@@ -290,8 +300,9 @@ public final class LivenessMonitor {
     FailureDetector.Evaluation evaluation = detector.evaluateBrokers(getCrashWaitNanos());
     FencingDecision decision = evaluation.decision();
     if (decision.failures().isEmpty()) {
-      holdEndNanos = PauseAwareClock.NEVER;
-    } else if (holdBatch(awaitEchoes(decision) || evaluation.awaitsReports())) {
+      holdStartNanos = PauseAwareClock.NEVER;
+    } else if (holdBatch(
+        decision.failures().size(), awaitEchoes(decision) || evaluation.awaitsReports())) {
       return false;
     }
     if (!decision.isEmpty()) {
@@ -328,22 +339,25 @@ public final class LivenessMonitor {
 
   /**
    * Returns whether a batch of failures should wait, so that the brokers of one machine or rack
-   * share it. Batches are half a tick apart, and missing reports are awaited for one tick.
+   * share it. Batches are half a tick apart. Missing reports and echoes are awaited for one tick,
+   * and for longer if the batch is large, because its second entries would be too.
    */
-  private boolean holdBatch(boolean awaitsReports) {
+  private boolean holdBatch(int failureCount, boolean awaitsReports) {
     long nowNanos = clock.getNanos();
     long nextBatchNanos = lastFencingNanos + timeouts.getTickNanos() / 2;
-    if (holdEndNanos == PauseAwareClock.NEVER) {
-      holdEndNanos = nowNanos + timeouts.getTickNanos();
+    if (holdStartNanos == PauseAwareClock.NEVER) {
+      holdStartNanos = nowNanos;
       loop.schedule(timeouts.getTickNanos(), this::scheduleEvaluation);
       if (nowNanos < nextBatchNanos) {
         loop.schedule(nextBatchNanos - nowNanos, this::scheduleEvaluation);
       }
     }
-    if (nowNanos < nextBatchNanos || (awaitsReports && nowNanos < holdEndNanos)) {
+    int tickCount = Math.min(1 + failureCount / FAILURES_PER_HOLD_TICK, MAX_HOLD_TICK_COUNT);
+    if (nowNanos < nextBatchNanos
+        || (awaitsReports && nowNanos - holdStartNanos < tickCount * timeouts.getTickNanos())) {
       return true;
     }
-    holdEndNanos = PauseAwareClock.NEVER;
+    holdStartNanos = PauseAwareClock.NEVER;
     lastFencingNanos = nowNanos;
     return false;
   }
@@ -391,7 +405,7 @@ public final class LivenessMonitor {
 
     @Override
     public void handleEcho() {
-      if (holdEndNanos != PauseAwareClock.NEVER) {
+      if (holdStartNanos != PauseAwareClock.NEVER) {
         scheduleEvaluation();
       }
     }

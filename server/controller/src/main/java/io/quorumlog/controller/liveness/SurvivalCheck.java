@@ -37,10 +37,14 @@ final class SurvivalCheck {
     this.maxAgeNanos = maxAgeNanos;
   }
 
+  void removeExpiredRounds() {
+    long nowNanos = loop.getNanos();
+    roundsByIncarnationId.values().removeIf(round -> nowNanos - round.startNanos() > maxAgeNanos);
+  }
+
   /** Sends a nonce to the peers of those of {@code suspects} that have no valid one. */
   void startRounds(List<BrokerRegistration> suspects, ClusterImage image) {
     long nowNanos = loop.getNanos();
-    roundsByIncarnationId.values().removeIf(round -> nowNanos - round.startNanos() > maxAgeNanos);
     Set<Integer> recipientIds = new TreeSet<>();
     for (BrokerRegistration suspect : suspects) {
       Heartbeat heartbeat = table.getHeartbeat(suspect.incarnationId());

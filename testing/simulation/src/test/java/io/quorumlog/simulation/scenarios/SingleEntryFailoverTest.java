@@ -3,8 +3,10 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.runtime.Service;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +75,27 @@ class SingleEntryFailoverTest {
     PartitionState state = waitForFencedState();
 
     assertThat(state.selectReplicas(state.elrMask())).contains(1);
+  }
+
+  /** The delays are below and above the lifetime of a nonce that no decision waits for. */
+  @ParameterizedTest
+  @ValueSource(ints = {60, 120})
+  void waitsForLateEchoIfManyBrokersCrashTogether(int echoDelayMillis) {
+    var fleet = new Scenario(Scenario.createBuilder().brokerCount(100));
+    fleet.produceValues("a");
+    fleet.network.delayService(
+        fleet.getMachine(2),
+        fleet.waitForActiveController().getMachine(),
+        Service.HEARTBEAT,
+        Duration.ofMillis(echoDelayMillis));
+
+    fleet.getMachine(1).crash();
+    IntStream.rangeClosed(62, 100).forEach(brokerId -> fleet.getMachine(brokerId).crash());
+    fleet.cluster.waitUntil("broker 1 is fenced", () -> fleet.cluster.isFenced(1));
+
+    PartitionState state = fleet.getState();
+    assertThat(state.selectReplicas(state.isrMask())).containsExactly(2, 3);
+    assertThat(state.elrMask()).isZero();
   }
 
   private PartitionState waitForFencedState() {
