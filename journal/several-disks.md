@@ -32,3 +32,5 @@ of the ISR, so the models are unchanged.
 | A disk fails only on reads (KAFKA-16304) | The log is marked unreadable, its leader resigns, and [ranges are repaired](range-repair.md) |
 
 `SeveralDirectoriesTest` has the first three. A quarter of the simulator's seeds with more brokers than replicas have nodes with several directories.
+
+Three real nodes with two directories each went from 0.7.0 to 0.8.0, back, forward again and to level 8 with `upgrade`, under the load of `verify --bootstrap-server`. In that one run, every promise that it exercised held for 375,656 records.

@@ -63,6 +63,11 @@ still looks like the backup, as does one that has not run since. Only the addres
 The AWS SDK with the JDK's HTTP client adds 8.9 MB of jars, of which a broker without a store loads no class. Credentials, region, defaults mode and profile file are all explicit,
 because the SDK otherwise looks for them at a metadata address. Credentials are not refreshed.
 
+## Mutants
+
+At the commit that added the summary, `bin/mutate` caught all five of the tier (simulated). `TierInvariants` caught `tier-epoch-history` at seed 1, `tier-verification` at 5 and `tier-synced-deletion` at 35.
+`TransactionLedger` caught `tier-remote-aborts` and `tier-stable-offset` at seed 5. No seed has a second cluster, so the ownership has only its scenarios and its model.
+
 ## Wrong guesses
 
 - One block for each response made small objects too slow to replay within a seed's deadline. Joining blocks did not help, because the indexes of finished objects stayed pinned and stopped the read-ahead.

@@ -1,5 +1,6 @@
 package io.quorumlog.verify;
 
+import java.util.LinkedHashMap;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterProcesses;
@@ -140,6 +141,12 @@ public final class VerifyCommand implements Callable<Integer> {
       description =
           "Adds N random bytes to each record of the stock producers, which write about 1,000 records/s (default: ${DEFAULT-VALUE}).")
   private int paddingBytes = 0;
+
+  @Option(
+      names = "--topic-config",
+      paramLabel = "KEY=VALUE",
+      description = "Sets a key on the topics of the checked records.")
+  private Map<String, String> topicConfig = new LinkedHashMap<>();
 
   @Option(
       names = "--check",
@@ -286,7 +293,7 @@ public final class VerifyCommand implements Callable<Integer> {
           .nodes()
           .get()
           .forEach(node -> brokers.put(node.id(), new Endpoint(node.host(), node.port())));
-      workload = new Workload(history, servers, brokers, admin, paddingBytes);
+      workload = new Workload(history, servers, brokers, admin, paddingBytes, topicConfig);
     }
     ClusterHealth health = new ClusterHealth(brokers);
     if (!health.waitUntilHealthy()) {

@@ -35,7 +35,7 @@ final class TransactionalClients {
   private final List<String> pipelines;
 
   /** Creates the topic and starts the clients. */
-  TransactionalClients(LoadContext context, Admin admin)
+  TransactionalClients(LoadContext context, Admin admin, Map<String, String> topicConfig)
       throws InterruptedException, ExecutionException {
     this.context = context;
     topic = context.topic + "-transfers";
@@ -44,7 +44,7 @@ final class TransactionalClients {
             .mapToObj(index -> new TopicPartition(topic, index))
             .toList();
     pipelines = IntStream.range(0, PIPELINE_COUNT).mapToObj(index -> topic + "-" + index).toList();
-    admin.createTopics(List.of(new NewTopic(topic, PARTITION_COUNT, (short) 3))).all().get();
+    admin.createTopics(List.of(new NewTopic(topic, PARTITION_COUNT, (short) 3).configs(topicConfig))).all().get();
     for (String name : pipelines) {
       var pipeline =
           new Pipeline(context, name, partitions, createConsumer(Map.of("group.id", name)));

@@ -1,5 +1,6 @@
 package io.quorumlog.verify.load;
 
+import java.util.Map;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.launcher.BrokerConnection;
 import io.quorumlog.verify.history.Event.ClientStart;
@@ -46,7 +47,7 @@ public final class Workload {
       String bootstrapServers,
       SortedMap<Integer, Endpoint> brokers,
       Admin admin,
-      int paddingBytes)
+      int paddingBytes, Map<String, String> topicConfig)
       throws InterruptedException, ExecutionException {
     context =
         new LoadContext(
@@ -56,7 +57,7 @@ public final class Workload {
             "verify-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX));
     group = context.topic + "-readers";
     admin
-        .createTopics(List.of(new NewTopic(context.topic, LoadContext.PARTITION_COUNT, (short) 3)))
+        .createTopics(List.of(new NewTopic(context.topic, LoadContext.PARTITION_COUNT, (short) 3).configs(topicConfig)))
         .all()
         .get();
     for (int partition = 0; partition < LoadContext.PARTITION_COUNT; partition++) {
@@ -75,7 +76,7 @@ public final class Workload {
     context.threads.startClient(() -> {}, MARKER_INTERVAL, this::requestMetadataChange);
     stockClients = new StockClients(context, group);
     stockClients.startClients(paddingBytes);
-    transactionalClients = new TransactionalClients(context, admin);
+    transactionalClients = new TransactionalClients(context, admin, topicConfig);
   }
 
   public List<TopicPartition> listPartitions() {
