@@ -40,3 +40,16 @@ These are single runs on eight cores of an overloaded machine, with 512 MiB brok
 | Paced, with blocks | 177 | 20; 38 |
 
 The gains of the pace and of the blocks were not measured apart. A rebuilt segment mixes records of different ages, so retention will rewrite more of them than of the leader's; that was not measured either.
+
+## On a quiet machine
+
+[The figures](../docs/performance.md#rebuilding-a-broker) are from a build without the backlog's read and the restart, which only precede the rebuild. The benchmark had rebuilt from a page cache that this read had just filled, and now evicts it.
+The host may still cache the virtual disk. The tiered runs had a task interval of 1 s.
+
+| Three seconds of the rebuild | 5.7 GB | 11 GB |
+|---|---|---|
+| Disk reads; writes, MB/s | 686; 801 | 223; 351 |
+| The busiest event loop | 46% | 38% |
+| Idle CPU time | 80% | 79% |
+
+So CPU time limits neither. On the idle disk, `dd` wrote 3 GB of zeros at 1.8 GB/s and read them at 2.8 GB/s.

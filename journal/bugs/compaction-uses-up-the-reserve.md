@@ -23,3 +23,6 @@ stood still for `log.checkpoint.interval.ms` again and again. A blocked compacti
 **Still open.** The rewrite of one segment must fit beside the compaction's own output. With 2.5 GB in 32 partitions and 400 MiB above the reserve, on an overloaded machine, release 0.6.0 wrote segments of at most 128 MiB and
 took 295 MiB, in one run. The first version that wrote large batches once had segments above 240 MiB, and two runs took 424 and 446 MiB and refused writes for 22 s.
 Merges also make segments of that size. `keepsReserveWhileSegmentsOfTheFullSizeAreCompacted` is expected to fail.
+
+**A failed fix:** pausing compaction early enough to leave one full segment above the reserve. That test still took 3.7 MB of its 2.6 MB (simulated). Compaction overshoots any limit by one output segment, and had grown to 1 MB although the limit was 0.2 MB.
+A second rewrite also started inside the reserve, while the first one's input awaited its checkpoint.

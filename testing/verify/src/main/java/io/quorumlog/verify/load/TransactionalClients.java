@@ -44,7 +44,10 @@ final class TransactionalClients {
             .mapToObj(index -> new TopicPartition(topic, index))
             .toList();
     pipelines = IntStream.range(0, PIPELINE_COUNT).mapToObj(index -> topic + "-" + index).toList();
-    admin.createTopics(List.of(new NewTopic(topic, PARTITION_COUNT, (short) 3).configs(topicConfig))).all().get();
+    admin
+        .createTopics(List.of(new NewTopic(topic, PARTITION_COUNT, (short) 3).configs(topicConfig)))
+        .all()
+        .get();
     for (String name : pipelines) {
       var pipeline =
           new Pipeline(context, name, partitions, createConsumer(Map.of("group.id", name)));

@@ -1,6 +1,5 @@
 package io.quorumlog.verify.load;
 
-import java.util.Map;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.launcher.BrokerConnection;
 import io.quorumlog.verify.history.Event.ClientStart;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -47,7 +47,8 @@ public final class Workload {
       String bootstrapServers,
       SortedMap<Integer, Endpoint> brokers,
       Admin admin,
-      int paddingBytes, Map<String, String> topicConfig)
+      int paddingBytes,
+      Map<String, String> topicConfig)
       throws InterruptedException, ExecutionException {
     context =
         new LoadContext(
@@ -57,7 +58,10 @@ public final class Workload {
             "verify-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX));
     group = context.topic + "-readers";
     admin
-        .createTopics(List.of(new NewTopic(context.topic, LoadContext.PARTITION_COUNT, (short) 3).configs(topicConfig)))
+        .createTopics(
+            List.of(
+                new NewTopic(context.topic, LoadContext.PARTITION_COUNT, (short) 3)
+                    .configs(topicConfig)))
         .all()
         .get();
     for (int partition = 0; partition < LoadContext.PARTITION_COUNT; partition++) {
