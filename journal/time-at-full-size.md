@@ -9,3 +9,105 @@
 | 400 brokers on 64 machines, release 0.7.0 | What does a write wait for, and which machines are last in each phase? Does the slow-broker rule help or hurt? At which rate does the cluster break, and what breaks? |
 | The same, after the changes that this suggests | The same table again. Does a rolling upgrade of all 400 finish without a failed send? |
 | 1,000 brokers, if that run passes | Do a broker's cost and a failover's time stay flat? |
+
+## Method
+
+`bench -w full`: 400 brokers on 64 machines in three racks, 200,000 partitions x 3, 8,000 groups, 2 million records/s, 5 controllers and 32 generators. Every machine has 4 virtual cores, whose speed differs up to twofold between machines, and its network tunnel uses them too.
+Each run has 60 s of warm-up, a step of 120 s, three broker crashes, a graceful restart, a frozen broker, a controller crash, and a rack that is down for 40 s. Each table is **one run**, and times are in milliseconds unless stated.
+
+A script on each machine read `/proc/stat`, the pressure files, each thread's `schedstat`, the disk and network counters, and the brokers' `quorumlog_broker_write_stage_seconds`. Phases come from the [failover events](../docs/development/failover-events.md),
+on clocks that agree within tens of milliseconds. A generator's figure is that of its stock Java clients, which use one cell of about 12 brokers on 12 machines.
+
+**The limits** count a round trip of 2 ms, a sync of 0.8 ms (the measured median) and the client's linger of 5 ms.
+
+| Limit | How it is counted |
+|---|---|
+| A write, 10 | Linger, a round trip to the leader, one to the followers, and a sync |
+| CPU, 25 cores | [12.5 µs per record](messages-per-record.md) for 3 appends and 2 reads with batched messages, without the tunnel |
+| A crash until writable, 10 | Three round trips, two syncs and the close of the sockets |
+| A rack until writable, 100 | The same, and planning and applying 200,000 changes at 0.2 µs each on the controller and on a broker. This is an estimate |
+| A rack's return to full ISRs, 5 s | 2 s to start, and 40 s of 2 million records of 270 bytes into 21 machines at about 350 MB/s each. That rate is an estimate |
+
+## The first table: release 0.7.0
+
+75fd2275, which only adds the metric. No record was lost among 798 million, but 68,887 were shed, and 17 live brokers were fenced.
+
+| Phase | Over | Half | 90% | Last | Limit | Why the last ones were last |
+|---|---|---|---|---|---|---|
+| Topics writable, s | Generators | 2.2 | 3.6 | 4.5 | | |
+| A write, typical: **85** in all | Generators | 82 | 160 | 215 | 10 | Slower machines: the same work needs 48% user time on the slowest tenth, and 34% on the others |
+| A write, slowest 1%: **893** in all | Generators | 692 | 1,221 | 4,096 | 10 | Machines that lose up to 48% of their time to the hypervisor, and the slow-broker rule's 54,000 ISR shrinks |
+| A crash: from the decision until applied | Brokers | 15 to 40 | 30 to 68 | 131 to 366 | 5 | Waiting for a core. The crashed broker's peers took 53 (93) after the commit |
+| A crash: writable | Three faults | 258 | | 265 | 10 | The same |
+| A crash: the longest write anywhere | Generators | 275 to 378 | 560 to 727 | 874 to 995 | 100, the client's backoff | The tail without a fault: only one or two generators use the crashed broker |
+| A crashed broker is unfenced, s | Three faults | 7.7 | | 10.9 | 1 | A cold JVM beside five busy ones |
+| A rack: writable | Generators | 1,417 | 2,851 | 4,552 | 100 | A second metadata entry, [below](#a-racks-second-entry) |
+| A rack: stall | Generators | 2,122 | 6,551 | 9,504 | 200 | Not traced in this run |
+| Its return: stall | Generators | 2,456 | 3,966 | 7,566 | | Catch-up and failback on machines without idle time |
+| Its return: full ISRs, s | Generators | 48 | 57 | 65 | 5 | The same |
+
+**What the machines did** during the step, as shares of their four cores:
+
+| Machines, by their brokers' Produce time | Computing | In the kernel: sending and disk requests | Idle, with disk I/O pending | Idle | Taken by the hypervisor | Some thread waits for a core |
+|---|---|---|---|---|---|---|
+| The first 90% | 34% | 31% | 3% | 22% | 10% | 53% of the time |
+| The last 10% | 48% | 32% | 1% | 6% | 13% | 79% |
+
+| Of 256 cores | Running | Runnable, but waiting for a core |
+|---|---|---|
+| Brokers' event loops | 64 | 116 |
+| Checkpoints and the cleaner | 23 | 44 |
+| JIT compilers, in the third minute of load | 12 | 35 |
+| WAL syncs | 10 | 47 |
+| Other threads of the brokers | 10 | 52 |
+| The tunnel and the machines' agent, which carry each packet | 45 | |
+| Kernel workers | 13 | |
+
+Each machine sent 33 MB/s in 9,300 packets. Its disk was 42% busy, with 62 MB/s of writes and 15 MB/s of reads for about 25 MB/s of appends.
+
+| What a write waits for | Mean | Typical | Slowest 1% |
+|---|---|---|---|
+| All of it, at the client | | 85 | 893 |
+| In the leader, from reading the request. It waits for all its partitions' followers | 54 | 42 | 250 |
+| The tick, for its first batch | 14 | 11 | 67 |
+| One follower's round trip | 22 | 16 | 187 |
+| Of that, in the follower until it has synced | 10 | 4.4 | 114 |
+| Of that, the sync | 1.5 | 0.8 | 15 |
+
+**So the machines were busy, and writes waited for cores,** at each of about eight thread switches, not for disks or the network. A loop waits for a core almost twice as long as it runs, and a sync worker five times.
+
+## More load
+
+6c4522a3, on the same machines, with warm brokers and new topics. Each step took 57 s. No record was wrong, and no broker was fenced.
+
+| Records/s | Stock p50; p99 | Shed | Loops' cores | All brokers' cores | Idle | Produce; Fetch; replication frames per second | Highest steal |
+|---|---|---|---|---|---|---|---|
+| 1 million | 50; 2,114 | 33,565 | 69 | 105 | 20% | 169,000; 322,000; 113,000 | 69% |
+| 2 million | 54; 2,196 | 217,393 | 69 | 108 | 24% | 168,000; 265,000; 62,000 | 34% |
+| 3 million | 61; 356 | 24,680 | 74 | 121 | 21% | 153,000; 250,000; 59,000 | 18% |
+| 4 million | 80; 725 | 721,344 | 71 | 131 | 18% | 115,000; 204,000; 51,000 | 28% |
+
+- **The cost is per message, not per record.** Clients send as often as they are answered, so the loops use the same cores at every rate: about 110 µs per message, and as much again below them. The cluster carried 99.5% of twice the brief's rate.
+- **At 1 million the tick was 5 ms on saturated machines,** because its limit follows the append rate.
+- **The tail of the first two steps was one machine,** which lost 70% of its time for 110 s. Three generators saw 3 to 7 s, and that ended with the steal. The slow-broker rule did not act.
+- **Wrong guess: that the balancer's moves make the tail.** They also ended then, but the affected generators were those of that machine.
+
+## A rack's second entry
+
+The second run, of 6c4522a3, had [the slow-broker rule's budget](starved-machines.md): 1 false fencing instead of 17, and checkpoints took 15 cores instead of 23. Its p99 was worse, 1,991, with one machine at 58% steal. Its logs were complete, and showed where a rack's loss waits:
+
+| From the kill | Half | 90% | Last |
+|---|---|---|---|
+| A survivor has lost its first link | 111 | 153 | 292 |
+| It has applied the first of three fencing entries | 431 | 494 | 778 |
+| Its new leaderships are writable | 1,310 | 3,453 | 3,943 |
+| Its ELR members are released, on 140 of 267 brokers | 3,185 | 3,534 | 4,026 |
+
+65,000 partitions had missed the [single entry](broker-failover.md), because an echo was late. The controller waited 25 ms for echoes, however many brokers had failed, and a nonce could expire during that wait.
+Their releases then shared the controller's loop with 220,000 confirmations and 104,000 shrinks, on a machine with 25% steal, in 13 entries.
+
+| Option | Outcome |
+|---|---|
+| Wait one more tick for each 8 failed brokers, up to 200 ms, and let no nonce expire meanwhile | Taken. A single machine's failure waits as before |
+| The controller releases ELRs itself when late echoes arrive | Not built. It would supersede the leaders' proposals in flight, which they would then repeat |
+| Proposals for groups of partitions | Not built. It would also cut the confirmations, for which no write waits |
