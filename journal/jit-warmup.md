@@ -43,7 +43,7 @@ Both changes and those of [client-backoffs.md](client-backoffs.md), alternating 
 | Now, with other changes of the same day | 431, 577, 541 | 261, 443, 345 | 82, 187, 87 | 244, 134, 1,953 | 4.1, 3.8, 3.6 |
 
 With three controllers on 2 cores, the next metadata change after the active one's crash took 149, 79 and 133 without both changes, and 76, 95 and 100 with them. With TLS on all connections, one first kill on three brokers stalled producers for 262.
-The one run of `bench-noisy` printed no result within its 215 s, so these changes are not checked under noise.
+The one run of `bench-noisy` printed no result within its 215 s. [Later runs](starved-machines.md#noise) did.
 
 ## After an hour
 

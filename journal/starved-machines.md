@@ -1,3 +1,76 @@
 # Many starved machines
 
-The [full-size run](separate-machines.md#full) failed through the reactions to machines that lacked CPU time.
+The [full-size run](separate-machines.md#full) failed through the reactions to machines that lacked CPU time: 383 slow brokers, 104,000 ISR shrinks in three minutes, 32 live brokers fenced,
+and 15,182 partitions without a third replica when a rack failed. Times are in milliseconds.
+
+## The slow-broker rule
+
+It compared a broker with the median, and stopped only above a third of the brokers *at one instant*. A fifth of the machines, slow in turn, passed both tests for ever.
+`StarvedFleetTest` reproduces that (simulated). Avoiding a machine costs redundancy and the CPU time of others, so the rule now has four limits.
+
+| Limit | Design | Rejected, without building it |
+|---|---|---|
+| It is for outliers | It counts the machines that were outliers in the last 5 minutes. Above one in 50 it adds none, and above twice that it releases all | A count of brokers: one machine has six. One threshold: a second's slowness elsewhere would end the avoidance of a broken disk |
+| It yields to failures | Fenced and exceeding brokers together may be a third | Counting fenced machines against the budget: a large fleet always has a few |
+| The spare stays usable | When a slow replica falls 1 s or a window behind, high watermarks wait for it, for at most 10 s, without a metadata change | Readmitting it to the ISRs, which is churn. Moving only leaderships, which removes no wait |
+| A broker can recover | Evidence accumulates, and a repetition lengthens the onset instead of the exclusion ([bug](bugs/slow-broker-never-recovered.md)) | |
+
+The costs: a broker that lacks throughput delays its partitions as if the rule were off, and a broken disk among starved machines is not avoided. The first run below had such a machine, with 18% I/O wait.
+Two machines that become slow at once in a cluster of under 100 are not avoided either.
+
+**Wrong guess in a test:** that a small window limits a follower. One frame may exceed the window, so the test passed without the wait until it also had small frames.
+
+## Fencing
+
+In the first run below, all but one of the false fencings were for heartbeats that were 307 to 638 overdue. A starved machine pauses rarely and for very different times, so its last 5 to 10 s predict little.
+
+| Option | Outcome |
+|---|---|
+| A session timeout of 1 s for all | Not built: every frozen broker would cost 0.7 s more |
+| Report steal time or run-queue waits in heartbeats | Not built: it needs a threshold, and guests often do not see steal |
+| Eight times the longest pause of 30 to 60 s, up to 900, shared within a host | Chosen. 900 leaves the clients a second of the 2 s target. Leaders time their followers out by the same rule, or each tolerated pause would shrink ISRs instead |
+| A late event loop that is runnable gets the longest stall timeout | Chosen. A loop that spins is now fenced after 8 s instead of 2 |
+
+## At full size
+
+400 brokers on the same 64 machines, one run each, the second with [cheaper checkpoints](sync-and-checkpoint-cost.md) too. The changes were measured only together. Triples are the median, ninth and worst of 32 generators.
+
+| | 0.7.0 | 240c7187 |
+|---|---|---|
+| Live brokers fenced | 17 | 2, on one machine with 37 to 58% steal, 1,130 and 1,370 overdue |
+| Times that a broker became slow; machines | 36; 9 | 8; 1 |
+| The frozen broker was fenced when overdue by | 315 | 381 |
+| Produce p99 without a fault | 692, 1,221, 4,096 | 602, 2,376, 6,783 |
+| The lean driver's longest latency without a fault | 7,569 | 33,817 |
+| Stall in the rack's loss | 2,122, 6,551, 9,504 | 3,353, 4,080, 6,954 |
+| Stall at its return, after 40 s | 2,456, 3,966, 7,566 | 2,426, 5,176, 9,360 |
+| Full ISRs | 47,554, 56,679, 65,300 | 56,183, 73,713, 75,154 |
+
+So the churn and most false fencings are gone, and **latency is no better**. The worse tail of the second run is not explained. Its four worst generators had 11 to 34% steal themselves, against 3 to 9% in the first.
+
+## A rack's return
+
+The second run's logs have no ISR shrink during the return, and new leaders reconciled in 112 at the median and 766 at p99. The stall is a lack of CPU time on the returning machines.
+
+| Share of the returning machines' time, % | Before the faults | 15 to 25 s after the start | 35 to 45 s | 65 to 75 s |
+|---|---|---|---|---|
+| User and system | 53 | 64 | 59 | 56 |
+| The optimizing compilers | 1 | 22 | 25 | 23 |
+| Idle | 24 | 0 | 1 | 4 |
+
+The surviving machines stayed 16% idle, with half as many leaderships again. Most returning ones got their 3,000 leaderships within 15 s, and generators that had been below 700 reached 2,000 to 5,000 at the times when the slowest machines got theirs.
+The logs do not say which generator uses which machine, so that link is inferred.
+
+| Change | Evidence |
+|---|---|
+| On a host with a late broker, brokers get their leaderships one after another | The above. It lengthens such a failback to about 35 s for six brokers |
+| A follower whose acknowledgements are over 1 s late joins no ISR that can spare it | From reading the code: writes waited for a follower once its frames were *sent*, and 8 MiB are seconds of them. In `LaggingReturnTest` the longest write took 1,024 before, and under 100 after (simulated) |
+
+Catch-up was left alone. Its minimum window only grows during a copy, but no measurement here blames it.
+
+What stands in the way is the compilers' core per machine for over a minute, on machines that have a quarter of four cores to spare.
+
+## Noise
+
+The run of `bin/bench-noisy` that [printed nothing in 215 s](jit-warmup.md) most likely was too short: the command prints its result at the end. On four contended cores, 17 nodes with 50 ms syncs took 43 s to start, and the measured step
+began more than two minutes after the command. That run, `standard` at 3,000 records/s with the code of 240c7187, had no election, fencing or leader change in 10 minutes.
