@@ -27,7 +27,7 @@ In the first run below, all but one of the false fencings were for heartbeats th
 | Option | Outcome |
 |---|---|
 | A session timeout of 1 s for all | Not built: every frozen broker would cost 0.7 s more |
-| Report steal time or run-queue waits in heartbeats | Not built: it needs a threshold, and guests often do not see steal |
+| Report steal time or run-queue waits in heartbeats | Not used for timeouts: a pause also has other causes, and not every guest sees steal |
 | Eight times the longest pause of 30 to 60 s, up to 900, shared within a host | Chosen. 900 leaves the clients a second of the 2 s target. Leaders time their followers out by the same rule, or each tolerated pause would shrink ISRs instead |
 | A late event loop that is runnable gets the longest stall timeout | Chosen. A loop that spins is now fenced after 8 s instead of 2 |
 
@@ -47,6 +47,22 @@ In the first run below, all but one of the false fencings were for heartbeats th
 | Full ISRs | 47,554, 56,679, 65,300 | 56,183, 73,713, 75,154 |
 
 So the churn and most false fencings are gone, and **latency is no better**. The worse tail of the second run is not explained. Its four worst generators had 11 to 34% steal themselves, against 3 to 9% in the first.
+
+## One machine with 70% steal
+
+**Wrong guess: that latency finds the worst machine.** In a third run, one machine lost 70% of its time for two minutes and set the whole tail: a p99 of 2,100, against 356 after it. None of its brokers became slow.
+The meter deducts CPU waits, and the rack's return had probably used up the budget, which was not logged then. In the second run the same machine reported 50 to 90, like mild outliers, and 7 to 32 once its leaderships had moved, so it recovered and relapsed.
+
+Steal time has neither defect. The machines' samples of the three runs, replayed:
+
+| Threshold | Machines that reach it, in each run |
+|---|---|
+| 55% for 2 s | 7, 9, 5 |
+| 50% for 4 s | 10, 8, 7 |
+| 55% for 4 s | 6, 5, 3 |
+| 60% for 4 s | 4, 3, 2. The culprit reaches it in 44 and 32 windows, and no other in more than 4 |
+
+So a broker exceeds the limit from 60%, until it is below 30%, which allows for its lower load. Such machines have their own budget of one in 20. Ranking all outliers by latency was rejected, because the culprit's was no higher.
 
 ## A rack's return
 

@@ -51,6 +51,7 @@ final class HeartbeatSender {
   private final List<HeartbeatLink> links = new ArrayList<>();
   private final StallDetector stalls;
   private final LatencyMeter latency = new LatencyMeter();
+  private final StealMeter steal;
   private HeartbeatSample latestSample;
   private volatile QuorumView view = QuorumView.EMPTY;
   private @Nullable Timer sampleTimer;
@@ -76,6 +77,7 @@ final class HeartbeatSender {
     this.silenceListener = silenceListener;
     this.loop = loop;
     this.mainLoop = mainLoop;
+    this.steal = new StealMeter(loop);
     this.routeListener = routeListener;
     this.latestSample = firstSample;
     this.intervalNanos = settings.get(SessionSettings.HEARTBEAT_INTERVAL).toNanos();
@@ -258,7 +260,8 @@ final class HeartbeatSender {
             nowNanos - latestSample.sampleNanos(),
             stalls.getWorkDelayNanos(nowNanos),
             latency.getLatencyNanos(),
-            latency.getWriteLatencyNanos()),
+            latency.getWriteLatencyNanos(),
+            steal.measureStealPercent()),
         latestSample.peers(),
         latestSample.maxHeapBytes());
   }

@@ -98,10 +98,11 @@ final class SlowBrokerMaintenance {
         .countEvent(isSlow ? "controller.broker_slow" : "controller.broker_fast_again");
     if (isSlow) {
       LOG.warn(
-          "Broker {} is slow: its network, disk or pauses add {} ms to each write. It gives up its"
+          "Broker {} is slow: its network, disk or pauses add {} ms to each write, and its steal time is {}%. It gives up its"
               + " leaderships, and leaves the ISRs that can spare it",
           heartbeat.brokerId(),
-          TimeUnit.NANOSECONDS.toMillis(heartbeat.timing().latencyNanos()));
+          TimeUnit.NANOSECONDS.toMillis(heartbeat.timing().latencyNanos()),
+          heartbeat.timing().stealPercent());
     } else {
       LOG.info(
           "Broker {} is no longer slow, or too many others are. It adds {} ms to each write",

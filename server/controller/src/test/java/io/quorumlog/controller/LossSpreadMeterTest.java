@@ -57,6 +57,7 @@ class LossSpreadMeterTest {
             0,
             0,
             0,
+            0,
             0);
     var heartbeat =
         new LivenessMessage.Heartbeat(

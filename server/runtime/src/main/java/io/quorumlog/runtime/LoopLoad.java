@@ -9,6 +9,8 @@ package io.quorumlog.runtime;
  * @param timeSliceCount how often its thread was given a core
  * @param machineTime the time of all the machine's cores, in the kernel's unit
  * @param machineIdleTime the part of it in which they were idle
+ * @param machineStealTime the part of it in which they had work, and the hypervisor ran something
+ *     else
  */
 public record LoopLoad(
     long elapsedNanos,
@@ -16,7 +18,8 @@ public record LoopLoad(
     long coreWaitNanos,
     long timeSliceCount,
     long machineTime,
-    long machineIdleTime) {
+    long machineIdleTime,
+    long machineStealTime) {
   /** Returns the load from the sample {@code earlier} to this one. */
   public LoopLoad subtract(LoopLoad earlier) {
     return new LoopLoad(
@@ -25,7 +28,8 @@ public record LoopLoad(
         coreWaitNanos - earlier.coreWaitNanos,
         timeSliceCount - earlier.timeSliceCount,
         machineTime - earlier.machineTime,
-        machineIdleTime - earlier.machineIdleTime);
+        machineIdleTime - earlier.machineIdleTime,
+        machineStealTime - earlier.machineStealTime);
   }
 
   public double getUtilization() {
@@ -34,6 +38,10 @@ public record LoopLoad(
 
   public long getMeanCoreWaitNanos() {
     return coreWaitNanos / Math.max(1, timeSliceCount);
+  }
+
+  public int getMachineStealPercent() {
+    return Math.clamp(100 * machineStealTime / Math.max(1, machineTime), 0, 100);
   }
 
   public double getMachineUtilization() {

@@ -153,12 +153,21 @@ public final class SimulatedEventLoop implements EventLoop, Network {
     return queue.getNanos() < blockedUntilNanos ? blockedUntilNanos : 0;
   }
 
-  /** Reports the machine's nominal wait for a core, which delays nothing by itself. */
+  /**
+   * Reports the machine's nominal wait for a core and steal time, which delay nothing by
+   * themselves.
+   */
   @Override
   public LoopLoad sampleLoad() {
     long timeSliceCount = getNanos() / 1_000_000;
     return new LoopLoad(
-        getNanos(), 0, timeSliceCount * process.machine.getCoreWaitNanos(), timeSliceCount, 0, 0);
+        getNanos(),
+        0,
+        timeSliceCount * process.machine.getCoreWaitNanos(),
+        timeSliceCount,
+        queue.getNanos(),
+        queue.getNanos(),
+        process.machine.getStealNanos());
   }
 
   /** Schedules an iteration. Safe to call from the code of any process. */

@@ -33,6 +33,9 @@ public final class SimulatedMachine {
   private boolean powered = true;
   private double threadStallProbability;
   private long maxThreadStallNanos;
+  private int stealPercent;
+  private long stealStartNanos;
+  private long earlierStealNanos;
   private long sendDelayNanos;
   long copiedFrameBytes;
   private long coreWaitNanos = Duration.ofMillis(10).toNanos();
@@ -267,6 +270,17 @@ public final class SimulatedMachine {
       delayNanos += random.nextLong(maxThreadStallNanos + 1);
     }
     return delayNanos;
+  }
+
+  /** Sets the share of the machine's time that event loops report as stolen from now on. */
+  public void setStealPercent(int percent) {
+    earlierStealNanos = getStealNanos();
+    stealStartNanos = simulator.getNanos();
+    stealPercent = percent;
+  }
+
+  long getStealNanos() {
+    return earlierStealNanos + (simulator.getNanos() - stealStartNanos) * stealPercent / 100;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.quorumlog.controllerclient.message;
 
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import java.util.List;
@@ -48,6 +49,8 @@ public sealed interface LivenessMessage {
    *     sync, including one that has not ended
    * @param latencyNanos what its network, disk and pauses typically add to a write
    * @param writeLatencyNanos what its network and disk added to its latest writes, however few
+   * @param stealPercent the share of its machine's CPU time that the hypervisor has withheld in the
+   *     last seconds
    */
   record Timing(
       long sendNanos,
@@ -57,7 +60,8 @@ public sealed interface LivenessMessage {
       long sampleAgeNanos,
       long workDelayNanos,
       long latencyNanos,
-      long writeLatencyNanos) {}
+      long writeLatencyNanos,
+      @Since(value = 8, ignorable = true) int stealPercent) {}
 
   /**
    * The active controller's query about the processes whose heartbeats it lacks. A standby answers

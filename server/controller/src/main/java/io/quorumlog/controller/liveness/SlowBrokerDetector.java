@@ -13,10 +13,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 
 /**
- * Decides which live brokers are slow, from the latencies in their heartbeats. It does no I/O, and
- * serves one leadership. docs/failure-detection.md states the same rule for operators.
+ * Decides which live brokers are slow, from the latencies and steal times in their heartbeats. It
+ * does no I/O, and serves one leadership. docs/failure-detection.md states the same rule for
+ * operators.
  */
 public final class SlowBrokerDetector {
   /** A slow broker recovers once it has spent this much more time within the limits than not. */
@@ -33,6 +35,14 @@ public final class SlowBrokerDetector {
    * learns whether slowness is widespread.
    */
   private static final long WARMUP_NANOS = 2 * DelayHistory.WINDOW_NANOS;
+
+  /**
+   * The steal time at which a broker counts as starved, and the lower one at which a slow broker
+   * still does. Its latency is no guide, because that falls as soon as its leaderships have moved.
+   */
+  private static final int ONSET_STEAL_PERCENT = 60;
+
+  private static final int RECOVERY_STEAL_PERCENT = 30;
 
   private static final class History {
     final DelayHistory latencies = new DelayHistory();
@@ -55,7 +65,11 @@ public final class SlowBrokerDetector {
   private final long minLatencyNanos;
   private final long onsetNanos;
   private final Map<Integer, History> histories = new HashMap<>();
-  private final SlowMachineBudget budget = new SlowMachineBudget();
+  private final SlowMachineBudget latencyBudget = new SlowMachineBudget("a high latency", 50);
+
+  /** Starved machines are the worst outliers, so milder ones must not use up their budget. */
+  private final SlowMachineBudget stealBudget = new SlowMachineBudget("much steal time", 20);
+
   private final long startNanos;
   private long lastUpdateNanos;
 
@@ -65,7 +79,7 @@ public final class SlowBrokerDetector {
     this.lastUpdateNanos = nowNanos;
     // A broker that stops is fenced before it can become slow.
     this.onsetNanos = 2 * timeouts.sessionNanos();
-    this.minLatencyNanos = minLatencyNanos == 0 ? Long.MAX_VALUE : minLatencyNanos;
+    this.minLatencyNanos = minLatencyNanos;
   }
 
   /**
@@ -78,9 +92,13 @@ public final class SlowBrokerDetector {
       Set<Integer> slowBrokerIds,
       Map<Integer, Heartbeat> heartbeats,
       long nowNanos) {
+    if (minLatencyNanos == 0) {
+      return new TreeSet<>();
+    }
     SortedSet<Integer> updatedIds = new TreeSet<>(slowBrokerIds);
     Set<Integer> candidateIds = new TreeSet<>();
     Set<Integer> exceedingIds = new TreeSet<>();
+    Set<Integer> starvedIds = new TreeSet<>();
     Map<Integer, Long> referenceLatencies = collectReferenceLatencies(heartbeats, nowNanos);
     long fleetLatencyNanos = selectRank(referenceLatencies.values(), heartbeats.size() / 2);
     // A long round has observed no more than a short one.
@@ -90,8 +108,13 @@ public final class SlowBrokerDetector {
       int brokerId = heartbeat.brokerId();
       History history = getHistory(brokerId);
       boolean isSlow = slowBrokerIds.contains(brokerId);
+      if (heartbeat.timing().stealPercent()
+          >= (isSlow ? RECOVERY_STEAL_PERCENT : ONSET_STEAL_PERCENT)) {
+        starvedIds.add(brokerId);
+      }
       boolean exceedsLimit =
-          exceedsLimit(heartbeat, fleetLatencyNanos, referenceLatencies, nowNanos);
+          starvedIds.contains(brokerId)
+              || exceedsLimit(heartbeat, fleetLatencyNanos, referenceLatencies, nowNanos);
       if (isSlow) {
         history.evidenceNanos =
             Math.max(0, history.evidenceNanos + (exceedsLimit ? -elapsedNanos : elapsedNanos));
@@ -112,12 +135,21 @@ public final class SlowBrokerDetector {
     Set<Integer> outlierIds = new TreeSet<>(updatedIds);
     outlierIds.retainAll(heartbeats.keySet());
     outlierIds.addAll(candidateIds);
-    Verdict verdict = budget.assessOutliers(brokers, outlierIds, exceedingIds, nowNanos);
-    if (verdict == Verdict.RELEASE_SLOW_BROKERS) {
-      updatedIds.forEach(brokerId -> recordRecovery(getHistory(brokerId), nowNanos));
-      updatedIds.clear();
-    } else if (verdict == Verdict.ADD_SLOW_BROKERS && nowNanos - startNanos >= WARMUP_NANOS) {
-      for (int brokerId : candidateIds) {
+    Verdict latencyVerdict =
+        latencyBudget.assessOutliers(brokers, outlierIds, exceedingIds, nowNanos);
+    outlierIds.retainAll(starvedIds);
+    Verdict stealVerdict = stealBudget.assessOutliers(brokers, outlierIds, starvedIds, nowNanos);
+    IntFunction<Verdict> verdicts =
+        brokerId -> starvedIds.contains(brokerId) ? stealVerdict : latencyVerdict;
+    for (int brokerId : List.copyOf(updatedIds)) {
+      if (verdicts.apply(brokerId) == Verdict.RELEASE_SLOW_BROKERS) {
+        updatedIds.remove(brokerId);
+        recordRecovery(getHistory(brokerId), nowNanos);
+      }
+    }
+    for (int brokerId : candidateIds) {
+      if (verdicts.apply(brokerId) == Verdict.ADD_SLOW_BROKERS
+          && nowNanos - startNanos >= WARMUP_NANOS) {
         getHistory(brokerId).evidenceNanos = 0;
         updatedIds.add(brokerId);
       }

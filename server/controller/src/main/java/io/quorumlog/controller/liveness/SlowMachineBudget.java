@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells a few slow machines from widespread slowness. Avoiding a machine costs redundancy, and the
@@ -25,9 +27,18 @@ final class SlowMachineBudget {
   /** A machine counts against the budget for this long after it was last an outlier. */
   static final long MEMORY_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-  private static final int MACHINES_PER_SLOW_MACHINE = 50;
+  private static final Logger LOG = LoggerFactory.getLogger(SlowMachineBudget.class);
 
+  private final String outlierKind;
+  private final int machinesPerSlowMachine;
   private final Map<String, Long> lastOutlierNanosByMachine = new HashMap<>();
+  private boolean isExceeded;
+
+  /** {@code outlierKind} describes the outliers in the log. */
+  SlowMachineBudget(String outlierKind, int machinesPerSlowMachine) {
+    this.outlierKind = outlierKind;
+    this.machinesPerSlowMachine = machinesPerSlowMachine;
+  }
 
   /**
    * @param outlierIds the brokers that are slow, or have exceeded the limits for the onset time
@@ -62,7 +73,17 @@ final class SlowMachineBudget {
     }
     lastOutlierNanosByMachine.values().removeIf(nanos -> nowNanos - nanos > MEMORY_NANOS);
     suspectedMachines.addAll(lastOutlierNanosByMachine.keySet());
-    int maxSlowCount = Math.max(1, machines.size() / MACHINES_PER_SLOW_MACHINE);
+    int maxSlowCount = Math.max(1, machines.size() / machinesPerSlowMachine);
+    if (isExceeded != (lastOutlierNanosByMachine.size() > maxSlowCount)) {
+      isExceeded = !isExceeded;
+      LOG.info(
+          "The machines with {} in the last {} minutes are {} the budget of {}: {}",
+          outlierKind,
+          TimeUnit.NANOSECONDS.toMinutes(MEMORY_NANOS),
+          isExceeded ? "above" : "within",
+          maxSlowCount,
+          lastOutlierNanosByMachine.keySet());
+    }
     if (lastOutlierNanosByMachine.size() > 2 * maxSlowCount || 3 * impairedCount > brokers.size()) {
       return Verdict.RELEASE_SLOW_BROKERS;
     }

@@ -278,7 +278,7 @@ final class PartitionModel {
                             false,
                             false,
                             false,
-                            new LivenessMessage.Timing(0, 0, 0, 0, 0, 0, 0, 0),
+                            new LivenessMessage.Timing(0, 0, 0, 0, 0, 0, 0, 0, 0),
                             List.of(),
                             /* maxHeapBytes= */ Long.MAX_VALUE)));
     applyRecords(PositionCheckpoint.planBatch(image, heartbeats));

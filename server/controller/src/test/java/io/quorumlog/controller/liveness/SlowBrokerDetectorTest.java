@@ -172,7 +172,7 @@ class SlowBrokerDetectorTest {
         /* isMetadataWriteStalled= */ false,
         /* isDiskNearlyFull= */ false,
         new LivenessMessage.Timing(
-            nowNanos, 0, 0, nowNanos, 0, 0, MILLISECONDS.toNanos(latencyMillis), 0),
+            nowNanos, 0, 0, nowNanos, 0, 0, MILLISECONDS.toNanos(latencyMillis), 0, 0),
         peers,
         /* maxHeapBytes= */ Long.MAX_VALUE);
   }

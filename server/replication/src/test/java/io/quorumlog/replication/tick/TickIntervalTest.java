@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TickIntervalTest {
   private static final long SATURATED_WAIT_MICROS = 5000;
 
-  private LoopLoad load = new LoopLoad(0, 0, 0, 0, 0, 0);
+  private LoopLoad load = new LoopLoad(0, 0, 0, 0, 0, 0, 0);
   private int machineIdlePercent = 100;
   private int peerPressureGrade;
 
@@ -161,7 +161,8 @@ class TickIntervalTest {
             load.coreWaitNanos() + 100 * coreWaitMicros * 1000,
             load.timeSliceCount() + 100,
             load.machineTime() + 100,
-            load.machineIdleTime() + machineIdlePercent);
+            load.machineIdleTime() + machineIdlePercent,
+            0);
     interval.adaptToLoad(load.elapsedNanos(), peerCount, peerPressureGrade);
   }
 }

@@ -38,12 +38,13 @@ final class KernelThreadState {
             thread[1],
             thread[2],
             LongStream.of(machine).sum(),
-            machine[3] + machine[4]);
+            machine[3] + machine[4],
+            machine[7]);
       }
     } catch (IOException _) {
       // The kernel keeps no scheduler statistics, or the process has no descriptor left.
     }
-    return new LoopLoad(elapsedNanos, busyNanos, 0, 0, 0, 0);
+    return new LoopLoad(elapsedNanos, busyNanos, 0, 0, 0, 0, 0);
   }
 
   /** Returns whether the thread is known to be running or waiting for a core. */

@@ -31,7 +31,7 @@ final class NetworkThreads implements SocketPlacement {
   private int nextIndex;
   private int nextLinkIndex;
   private int readCount;
-  private LoopLoad sampleStart = new LoopLoad(0, 0, 0, 0, 0, 0);
+  private LoopLoad sampleStart = new LoopLoad(0, 0, 0, 0, 0, 0, 0);
 
   NetworkThreads(SystemEventLoop owner, int maxThreadCount) {
     this.owner = owner;

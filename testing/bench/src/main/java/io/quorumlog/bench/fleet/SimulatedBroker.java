@@ -28,7 +28,7 @@ final class SimulatedBroker {
   /** The timing of a broker that registered long ago and has no delays. */
   private static final LivenessMessage.Timing TIMING =
       new LivenessMessage.Timing(
-          1, 0, TimeUnit.MILLISECONDS.toNanos(100), TimeUnit.HOURS.toNanos(1), 0, 0, 0, 0);
+          1, 0, TimeUnit.MILLISECONDS.toNanos(100), TimeUnit.HOURS.toNanos(1), 0, 0, 0, 0, 0);
 
   /** A sender that falls further behind its schedule skips intervals, and reports a lower rate. */
   private static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);

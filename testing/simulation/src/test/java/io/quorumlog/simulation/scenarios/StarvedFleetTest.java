@@ -61,6 +61,35 @@ class StarvedFleetTest {
   }
 
   @Test
+  void avoidsMachineWithMuchStealTimeAmongSlowOnesUntilThatEnds() {
+    STARVED_BROKER_IDS.forEach(brokerId -> scheduleSlowEpisode(scenario.getMachine(brokerId)));
+    produceForSeconds(20);
+
+    scenario.getMachine(23).setStealPercent(70);
+    produceForSeconds(6);
+    assertThat(scenario.cluster.getImage().getSlowBrokerIds()).containsExactly(23);
+    assertThat(countIsrMembers(partitions.getLast())).isEqualTo(2);
+
+    // Without its leaderships the machine has less work, from which less time is stolen.
+    scenario.getMachine(23).setStealPercent(40);
+    produceForSeconds(20);
+    assertThat(scenario.cluster.getImage().getSlowBrokerIds()).containsExactly(23);
+
+    scenario.getMachine(23).setStealPercent(10);
+    produceForSeconds(12);
+    assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isEqualTo(23);
+  }
+
+  @Test
+  void avoidsNoMachineWhileManyHaveMuchStealTime() {
+    STARVED_BROKER_IDS.forEach(brokerId -> scenario.getMachine(brokerId).setStealPercent(70));
+    produceForSeconds(10);
+
+    assertThat(partitions).allMatch(partition -> countIsrMembers(partition) == 3);
+    assertThat(scenario.cluster.getImage().getSlowBrokerIds()).isEmpty();
+  }
+
+  @Test
   void keepsBrokersWhoseLongPausesFollowShortOnes() {
     long shrinkCount = scenario.getEventCount("replication.shrink_proposed");
 
