@@ -24,6 +24,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     subcommands = {
       ApisCommand.class,
+      BulkCommand.class,
       ControlPlaneCommand.class,
       InjectCommand.class,
       KafkaCommand.class,

@@ -1,5 +1,5 @@
 /**
- * Retained data for the benchmark: writes it, evicts it from the page cache and reads it back.
+ * Bulk data for the benchmark: writes it, evicts it from the page cache and reads it back.
  *
  * <p>Depends on: {@code bench.load}, {@code bench.workload} and {@code bench.report}.
  */

@@ -31,11 +31,7 @@ public record ProcessUsage(
             .ifPresent(
                 stat -> secondsByName.merge(parseName(stat), parseCpuSeconds(stat), Double::sum));
       }
-      long residentKibibytes =
-          Files.readAllLines(processDirectory.resolve("status")).stream()
-              .filter(line -> line.startsWith("VmRSS:"))
-              .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-              .sum();
+      long residentKibibytes = readCounter(processDirectory.resolve("status"), "VmRSS:");
       return Optional.of(
           new ProcessUsage(
               parseCpuSeconds(Files.readString(processDirectory.resolve("stat"))),
@@ -46,6 +42,11 @@ public record ProcessUsage(
     }
   }
 
+  /** Returns how many bytes the process has caused to be written to block devices. */
+  public static long readWrittenBytes(long pid) throws IOException {
+    return readCounter(Path.of("/proc", Long.toString(pid), "io"), "write_bytes:");
+  }
+
   /** Returns the CPU time since {@code earlier}, with this sample's memory. */
   public ProcessUsage subtractUsage(ProcessUsage earlier) {
     Map<String, Double> secondsByName = new TreeMap<>(cpuSecondsByThreadName);
@@ -53,6 +54,13 @@ public record ProcessUsage(
         (name, seconds) ->
             Math.max(0, seconds - earlier.cpuSecondsByThreadName.getOrDefault(name, 0.0)));
     return new ProcessUsage(cpuSeconds - earlier.cpuSeconds, secondsByName, residentBytes);
+  }
+
+  private static long readCounter(Path file, String label) throws IOException {
+    return Files.readAllLines(file).stream()
+        .filter(line -> line.startsWith(label))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
   }
 
   private static Optional<String> readThreadStat(Path threadDirectory) {
