@@ -41,6 +41,11 @@ public final class SegmentReader implements Closeable {
   private final ByteBuffer entryBuffer = ByteBuffer.allocate(SegmentBlock.ENCODED_BYTES);
   private byte[] blockBuffer = {};
 
+  /** The index entry that {@link #readEntry} returned last, which saves a search for it. */
+  private @Nullable SegmentBlock lastEntry;
+
+  private int lastEntryIndex;
+
   /** Reads through {@code files}, and keeps up to {@code cacheBytes} of pages. */
   public SegmentReader(OpenFiles files, long cacheBytes) {
     this(files, new PageCache(cacheBytes));
@@ -285,9 +290,11 @@ public final class SegmentReader implements Closeable {
   private long findAdjacentEnd(Segment segment, SegmentBlock first, long maxOffset)
       throws IOException {
     long endOffset = first.fileOffset() + first.sizeBytes();
-    for (int index = findBlock(segment, first.partitionId(), first.endOffset());
-        index < segment.blockCount() && endOffset < maxOffset;
-        index++) {
+    int nextIndex =
+        first.equals(lastEntry)
+            ? lastEntryIndex + 1
+            : findBlock(segment, first.partitionId(), first.endOffset());
+    for (int index = nextIndex; index < segment.blockCount() && endOffset < maxOffset; index++) {
       SegmentBlock next = readEntryIfIntact(segment, index);
       if (next == null
           || next.fileOffset() != endOffset
@@ -345,6 +352,8 @@ public final class SegmentReader implements Closeable {
       throw new DamagedDataException(
           "checksum mismatch in index entry %d of %s".formatted(index, segment.getFileName()));
     }
+    lastEntry = block;
+    lastEntryIndex = index;
     return block;
   }
 
