@@ -16,9 +16,15 @@ final class FrameAssembler {
     void passInput(ByteBuf input, boolean isWholeFrame);
   }
 
+  /** Bounds the time of one read, during which the thread's other sockets wait. */
+  private static final int MAX_READ_BYTES = 256 << 10;
+
   private final IntFunction<@Nullable ByteBuf> allocator;
   private final Sink sink;
   private @Nullable ByteBuf frame;
+
+  /** The last result of {@link #sliceFreeSpace}, which this assembler does not own. */
+  private @Nullable ByteBuf freeSpace;
 
   /** The bytes until the next length prefix. */
   private long remainingBytes;
@@ -34,11 +40,31 @@ final class FrameAssembler {
     this.sink = sink;
   }
 
+  /**
+   * Returns an empty buffer that {@link #addInput} need not copy, or null between large frames. The
+   * caller must pass or release it before it calls another method.
+   */
+  @Nullable ByteBuf sliceFreeSpace() {
+    freeSpace =
+        frame == null
+            ? null
+            : frame
+                .retainedSlice(frame.writerIndex(), (int) Math.min(remainingBytes, MAX_READ_BYTES))
+                .clear();
+    return freeSpace;
+  }
+
   /** Takes ownership of {@code input}. */
+  @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the contents.
   void addInput(ByteBuf input) {
     if (frame != null) {
       int sizeBytes = (int) Math.min(remainingBytes, input.readableBytes());
-      frame.writeBytes(input, sizeBytes);
+      if (input == freeSpace) {
+        input.skipBytes(sizeBytes);
+        frame.writerIndex(frame.writerIndex() + sizeBytes);
+      } else {
+        frame.writeBytes(input, sizeBytes);
+      }
       remainingBytes -= sizeBytes;
       if (remainingBytes == 0) {
         flushFrame();
@@ -65,6 +91,7 @@ final class FrameAssembler {
     ByteBuf received = frame;
     if (received != null) {
       frame = null;
+      freeSpace = null;
       sink.passInput(received, remainingBytes == 0);
     }
   }

@@ -242,6 +242,11 @@ final class MovableChannel extends ChannelDuplexHandler {
     assembler.addInput((ByteBuf) message);
   }
 
+  /** Runs on the socket's loop. See {@link FrameAssembler#sliceFreeSpace}. */
+  @Nullable ByteBuf sliceFreeSpace() {
+    return assembler.sliceFreeSpace();
+  }
+
   private @Nullable ByteBuf allocateFrame(int sizeBytes) {
     if (isOnOwner()
         || !readRequested

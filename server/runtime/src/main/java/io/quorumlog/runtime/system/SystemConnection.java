@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -93,9 +92,7 @@ final class SystemConnection implements Connection {
     channel
         .config()
         .setAllocator(loop.getAllocator())
-        .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(READ_BUFFER_BYTES)
-                .maxMessagesPerRead(MAX_READS_PER_ITERATION))
+        .setRecvByteBufAllocator(new ReadBufferAllocator(channel))
         .setWriteBufferWaterMark(WATERMARK);
     // Netty enables TCP_NODELAY by default.
     if (channel.isOpen()) {

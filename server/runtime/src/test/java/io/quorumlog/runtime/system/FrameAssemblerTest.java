@@ -60,7 +60,14 @@ class FrameAssemblerTest {
       while (stream.isReadable()) {
         int sizeBytes =
             Math.min(stream.readableBytes(), 1 + random.nextInt(random.nextBoolean() ? 4 : 32_768));
-        assembler.addInput(allocator.directBuffer(sizeBytes).writeBytes(stream, sizeBytes));
+        ByteBuf freeSpace = random.nextBoolean() ? assembler.sliceFreeSpace() : null;
+        ByteBuf input = freeSpace != null ? freeSpace : allocator.directBuffer(sizeBytes);
+        if (random.nextInt(10) == 0) {
+          // The socket had no bytes.
+          input.release();
+        } else {
+          assembler.addInput(input.writeBytes(stream, Math.min(sizeBytes, input.writableBytes())));
+        }
         if (random.nextInt(40) == 0) {
           assembler.flushFrame();
         }
