@@ -143,10 +143,10 @@ final class ColdReader {
         });
   }
 
-  /** Copies {@code batches} now, and reports the copy after the loop has done its other work. */
-  void copyToBuffer(LogSlice batches, Consumer<? super SharedSlice> onCopied) {
-    SharedSlice copy = SharedSlice.copyOf(batches, loop.getAllocator());
-    loop.executeAfterFlush(() -> onCopied.accept(copy));
+  /** Retains {@code batches} now, and reports them after the loop has done its other work. */
+  void retainBatches(LogSlice batches, Consumer<? super RetainedSlice> onRetained) {
+    var retained = RetainedSlice.retainBatches(batches, loop.getAllocator());
+    loop.executeAfterFlush(() -> onRetained.accept(retained));
   }
 
   /** Returns the read that fills the empty {@code slice}. */

@@ -144,7 +144,7 @@ final class PartitionReader {
   void readShared(
       long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
     int plannedResetCount = resetCount;
-    Consumer<@Nullable SharedSlice> onRead =
+    Consumer<@Nullable LogSlice> onRead =
         slice -> {
           if (slice != null
               && (resetCount != plannedResetCount || fromOffset < state.startOffset)) {
@@ -156,9 +156,9 @@ final class PartitionReader {
         };
     LogSlice recentBatches = readFromMemory(fromOffset, toOffset, maxBytes);
     if (recentBatches == null) {
-      getBacklog().readBatches(fromOffset, toOffset, maxBytes, onRead);
+      getBacklog().readBatches(fromOffset, toOffset, maxBytes, onRead::accept);
     } else {
-      store.getColdReader().copyToBuffer(recentBatches, onRead);
+      store.getColdReader().retainBatches(recentBatches, onRead);
     }
   }
 

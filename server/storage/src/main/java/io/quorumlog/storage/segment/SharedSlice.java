@@ -1,7 +1,6 @@
 package io.quorumlog.storage.segment;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
@@ -10,14 +9,6 @@ import io.quorumlog.storage.LogSlice;
 public record SharedSlice(
     ByteBuf buffer, int startIndex, int sizeBytes, long endOffset, boolean hasRecords)
     implements LogSlice {
-
-  public static SharedSlice copyOf(LogSlice batches, ByteBufAllocator allocator) {
-    ByteBuf buffer = allocator.buffer(batches.getSizeBytes());
-    batches.writeTo(buffer);
-    return new SharedSlice(
-        buffer, 0, batches.getSizeBytes(), batches.getEndOffset(), batches.hasRecords());
-  }
-
   /**
    * Returns a further reference to the batches that {@code ReadableLog.readFromMemory} would select
    * from this slice.

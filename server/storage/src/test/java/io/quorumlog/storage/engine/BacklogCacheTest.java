@@ -96,6 +96,27 @@ class BacklogCacheTest {
     assertBatches(readShared(log, 3, BATCH_COUNT, THREE_BATCH_BYTES), 3, 6);
   }
 
+  @Test
+  void keepsBatchesFromWalCacheIntactWhileThatIsOverwritten() {
+    int cacheBytes = 1 << 20;
+    harness.setValue(StorageSettings.CACHE_BYTES, cacheBytes);
+    harness.startStore();
+    batches = new ArrayList<>(harness.appendSynced(0, 2, VALUE_BYTES));
+    batches.addAll(harness.appendSynced(0, 2, 100));
+    batches.addAll(harness.appendSynced(0, 2, VALUE_BYTES));
+    PartitionLog log = harness.openLog(0);
+    log.advanceHighWatermark(batches.size());
+    LogSlice slice = readShared(log, 0, batches.size(), cacheBytes);
+
+    for (int sizeBytes = 0; sizeBytes < 3 * cacheBytes; sizeBytes += VALUE_BYTES) {
+      harness.appendSynced(1, 1, VALUE_BYTES);
+    }
+
+    assertThat(log.readFromMemory(0, 1, cacheBytes)).isNull();
+    assertThat(((RetainedSlice) slice).parts()).hasSizeGreaterThan(1);
+    assertBatches(slice, 0, batches.size());
+  }
+
   private PartitionLog writeBacklog(int cacheBytes) {
     harness.setValue(StorageSettings.BACKLOG_CACHE_BYTES, cacheBytes);
     harness.setValue(StorageSettings.WAL_FILE_BYTES, 1 << 20);
