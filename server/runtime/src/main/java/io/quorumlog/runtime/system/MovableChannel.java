@@ -129,12 +129,23 @@ final class MovableChannel extends ChannelDuplexHandler {
   void writeFrame(SharedFrame frame, Runnable onWritten) {
     isWritingFrame = true;
     ByteBufAllocator allocator = socketLoop.getAllocator();
-    runOnSocketLoop(() -> writeChunks(frame, allocator, onWritten));
+    runOnSocketLoop(
+        () -> {
+          limitUnsentBytes(frame);
+          writeChunks(frame, allocator, onWritten);
+        });
+  }
+
+  private void limitUnsentBytes(SharedFrame frame) {
+    if (connection.isClient()) {
+      Transport.limitUnsentBytes(channel, frame.getRemainingBytes());
+    }
   }
 
   /** Runs on the socket's loop. */
   private void writeChunks(SharedFrame frame, ByteBufAllocator allocator, Runnable onWritten) {
     if (frame.isFinished()) {
+      limitUnsentBytes(frame);
       owner.execute(
           () -> {
             isWritingFrame = false;

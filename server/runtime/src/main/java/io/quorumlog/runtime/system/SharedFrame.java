@@ -61,6 +61,11 @@ final class SharedFrame {
     return isTransferable;
   }
 
+  /** Returns the size of the unsent parts of a transferable frame. */
+  long getRemainingBytes() {
+    return parts.stream().mapToLong(ByteBuf::readableBytes).sum();
+  }
+
   /** Moves the unsent parts to a new frame. */
   SharedFrame takeRemainder() {
     ByteBuf first = parts.remove();

@@ -25,6 +25,7 @@ enum Transport {
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
   private static final int KEEPALIVE_PROBE_COUNT = 12;
   private static final long MAX_UNSENT_KERNEL_BYTES = 256 << 10;
+  private static final int UNSENT_FRAME_SHARE_DIVISOR = 4;
 
   /** Half of the Java producer's default receive buffer, and more than a jumbo frame. */
   private static final int MAX_CLIENT_SEGMENT_BYTES = 16_000;
@@ -48,8 +49,19 @@ enum Transport {
    * outside the budget, and filling it takes milliseconds per write. Bytes in flight do not count.
    */
   static void limitUnsentBytes(Channel channel) {
+    limitUnsentBytes(channel, 0);
+  }
+
+  /**
+   * Raises that limit to a share of a large frame, whose rest the budget counts while the peer does
+   * not read. The socket then does not run empty while its thread wakes up.
+   */
+  static void limitUnsentBytes(Channel channel, long frameBytes) {
     if (channel instanceof EpollSocketChannel socket && socket.isOpen()) {
-      socket.config().setTcpNotSentLowAt(MAX_UNSENT_KERNEL_BYTES);
+      socket
+          .config()
+          .setTcpNotSentLowAt(
+              Math.max(MAX_UNSENT_KERNEL_BYTES, frameBytes / UNSENT_FRAME_SHARE_DIVISOR));
     }
   }
 
