@@ -42,6 +42,9 @@ import picocli.CommandLine.Option;
 final class ReplayCommand implements Callable<Integer> {
   private static final int CONSUMER_COUNT = 8;
 
+  /** The default of {@code log.cache.bytes}. */
+  private static final int BROKER_CACHE_BYTES = 512 << 20;
+
   @Mixin private WorkloadOverrides overrides = new WorkloadOverrides();
 
   @Option(
@@ -89,6 +92,10 @@ final class ReplayCommand implements Callable<Integer> {
             new ReplayTopic(
                 broker.getEndpoint(), topics.getNames().getFirst(), workload.partitionsPerTopic());
         topic.writeBatches(workload, (long) backlogMebibytes << 20);
+        // Displaces the backlog from the broker's cache of recent batches.
+        new ReplayTopic(
+                broker.getEndpoint(), topics.getNames().getLast(), workload.partitionsPerTopic())
+            .writeBatches(workload, BROKER_CACHE_BYTES);
         var run = new Run(broker.pid(), cluster.getDataDirectory(broker), topic, threads);
         JsonFiles.writeValue(
             outputDirectory.resolve("replay.json"), run.runPhases(workload, probe));

@@ -100,6 +100,22 @@ class BenchCommandTest {
 
   @Test
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
+  void deliversEveryLargeBatch(@TempDir Path directory) throws Exception {
+    String result =
+        Commands.runQuorumlog(
+                "bench",
+                "bulk",
+                "--with=partitionsPerTopic=12,producers=1,warmupSeconds=0,durationSeconds=2",
+                "--out",
+                directory)
+            .getSuccessfulOutput();
+
+    assertThat(result).containsPattern("acknowledged [1-9]\\d* MB/s");
+    assertThat(directory.resolve("bulk.json")).content().contains("deliveredMegabytesPerSecond");
+  }
+
+  @Test
+  @Timeout(value = 10, unit = TimeUnit.MINUTES)
   void timesEveryCall(@TempDir Path directory) throws Exception {
     String table =
         Commands.runQuorumlog(
