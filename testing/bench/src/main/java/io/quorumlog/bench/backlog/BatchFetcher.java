@@ -47,9 +47,13 @@ final class BatchFetcher implements Closeable {
             * MAX_PARTITION_BYTES);
   }
 
-  /** Stops reading the partitions that have reached their end, and returns whether others remain. */
+  /**
+   * Stops reading the partitions that have reached their end, and returns whether others remain.
+   */
   boolean retainUnfinished(IntToLongFunction endOffsets) {
-    offsets.entrySet().removeIf(entry -> entry.getValue() >= endOffsets.applyAsLong(entry.getKey()));
+    offsets
+        .entrySet()
+        .removeIf(entry -> entry.getValue() >= endOffsets.applyAsLong(entry.getKey()));
     return !offsets.isEmpty();
   }
 

@@ -78,7 +78,8 @@ public final class BulkLoad {
                 startConsumers(broker, partitions, threads);
                 List<BulkRequest> requests = encodeRequests(partitions, values, random);
                 IntStream.range(0, workload.producers())
-                    .forEach(index -> producerTasks.add(() -> runProducer(broker, requests, index)));
+                    .forEach(
+                        index -> producerTasks.add(() -> runProducer(broker, requests, index)));
               }
             });
     producerTasks.forEach(task -> producers.add(threads.submit(task)));
