@@ -56,7 +56,7 @@ A restored copy has every id of its original, so it [deleted the original's obje
 A non-owner must not upload either, since the owner would delete those objects with the topic. The price is one listing per broker and 30 s, and an operator's step after a restore in place.
 
 **Wrong guess: that a term's id was enough.** An original that runs through a snapshot starts no term. So a claim also has the image's offset, and is renewed when that grows. Raft appended three entries before a restored controller's term, so an original that is ahead by no more
-still looks like the backup, as does one that has not run since. Only the addresses tell those apart.
+still looks like the backup, as does one that has not run since. Only the addresses tell those apart. A process that has been the owner ignores them, or replacing a sole voter between two claims would stop all uploads.
 
 ## The client
 

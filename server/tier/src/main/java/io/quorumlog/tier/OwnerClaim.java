@@ -46,10 +46,13 @@ record OwnerClaim(long endOffset, UUID termId, List<String> addressHashes) {
         Locale.ROOT, "%019d_%s_%s.claim", endOffset, termId, String.join("-", addressHashes));
   }
 
+  boolean isInHistory(ClusterImage image) {
+    return image.getControllerTerms().containsPosition(termId, endOffset);
+  }
+
   /** The addresses identify a copy that starts while its original has not run since the backup. */
-  boolean belongsToCluster(ClusterImage image) {
-    return image.getControllerTerms().containsPosition(termId, endOffset)
-        && !Collections.disjoint(addressHashes, hashAddresses(image));
+  boolean sharesAddress(ClusterImage image) {
+    return !Collections.disjoint(addressHashes, hashAddresses(image));
   }
 
   private static List<String> hashAddresses(ClusterImage image) {

@@ -22,6 +22,9 @@ final class StoreOwnership {
   private boolean isOwner;
   private int foreignClaimCount;
 
+  /** Such a process is no copy, however many controllers have been replaced since the claim. */
+  private boolean hasBeenOwner;
+
   StoreOwnership(TierEnvironment environment, StoreClient client) {
     this.environment = environment;
     this.client = client;
@@ -65,7 +68,7 @@ final class StoreOwnership {
             return;
           }
           List<OwnerClaim> claims =
-              names.stream().map(OwnerClaim::parseName).filter(Objects::nonNull).toList();
+              names.stream().sorted().map(OwnerClaim::parseName).filter(Objects::nonNull).toList();
           if (countForeignClaims(claims) == 0) {
             handleOwnClaims(claims, mayRenew);
           } else {
@@ -76,7 +79,11 @@ final class StoreOwnership {
 
   private int countForeignClaims(List<OwnerClaim> claims) {
     ClusterImage image = environment.metadata().getImage();
-    return (int) claims.stream().filter(claim -> !claim.belongsToCluster(image)).count();
+    return (int)
+        claims.stream()
+            .filter(
+                claim -> !claim.isInHistory(image) || !(hasBeenOwner || claim.sharesAddress(image)))
+            .count();
   }
 
   /** A peer may have claimed a term that this broker has not applied yet. */
@@ -119,6 +126,7 @@ final class StoreOwnership {
     }
     boolean isClaimed = !claims.isEmpty() && claims.getLast().termId().equals(current.termId());
     isOwner |= isClaimed;
+    hasBeenOwner |= isClaimed;
     // A recent claim also excludes a copy from a snapshot of the running cluster.
     boolean isDue =
         isClaimed

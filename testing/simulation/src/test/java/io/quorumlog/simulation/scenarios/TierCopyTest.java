@@ -120,6 +120,28 @@ class TierCopyTest {
     checkOwner();
   }
 
+  @Test
+  void keepsOwnershipWhenEveryVoterIsReplacedBetweenTwoClaims() {
+    var small = new TierScenario(RecoveryScenario.createBuilder().voterCount(1).nonVoterCount(1));
+    small.enableTier();
+    small.produceRemoteValues("before", 10);
+    List<ClusterNode> controllers = small.scenario.cluster.getControllers();
+    var requests = new AdminRequests(small.scenario.client, 1);
+
+    small.store.holdRequests((_, _) -> true);
+    requests.addVoter(controllers.getLast().getId(), _ -> {});
+    small.scenario.runForMillis(3000);
+    requests.removeVoter(controllers.getFirst().getId(), _ -> {});
+    small.scenario.runForMillis(5000);
+    assertThat(small.scenario.cluster.getVoters()).containsExactly(controllers.getLast());
+    small.store.releaseRequests();
+
+    small.produceRemoteValues("after", 10);
+    small.scenario.crashAndFence(1);
+    small.produceRemoteValues("next-leader", 10);
+    assertThat(small.readValues()).hasSize(30);
+  }
+
   private void checkCopy(Removal removal) {
     Set<String> keys = Set.copyOf(tier.store.getObjects().keySet());
     startNodes();

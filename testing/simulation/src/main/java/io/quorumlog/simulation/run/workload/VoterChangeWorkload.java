@@ -7,8 +7,6 @@ import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.apache.kafka.common.message.RemoveRaftVoterRequestData;
-import org.apache.kafka.common.message.RemoveRaftVoterResponseData;
 
 /**
  * Adds and removes voters, and never updates a node's configuration. Removed controllers keep
@@ -40,13 +38,7 @@ final class VoterChangeWorkload extends Workload {
             .findFirst()
             .orElseGet(() -> removableIds.get(random.nextInt(removableIds.size())));
     if (voterIds.contains(nodeId)) {
-      client.sendCheckedRequest(
-          drawBrokerId(),
-          new RemoveRaftVoterRequestData().setClusterId(null).setVoterId(nodeId),
-          0,
-          RemoveRaftVoterResponseData.class,
-          RemoveRaftVoterResponseData::errorCode,
-          this::finishOperation);
+      new AdminRequests(client, drawBrokerId()).removeVoter(nodeId, this::finishOperation);
     } else {
       new AdminRequests(client, drawBrokerId()).addVoter(nodeId, this::finishOperation);
     }
