@@ -53,3 +53,6 @@ The host may still cache the virtual disk. The tiered runs had a task interval o
 | Idle CPU time | 80% | 79% |
 
 So CPU time limits neither. On the idle disk, `dd` wrote 3 GB of zeros at 1.8 GB/s and read them at 2.8 GB/s.
+
+**What stands in the way is not identified.** The larger run had just written 33 GB to the shared disk, and its live p99 was 520 ms before the rebuild began, so the disk was probably still slow.
+Either slow reads or the pace, which shrinks the window while live writes are delayed, would then explain 250 MB/s. Telling them apart needs a longer warm-up, the disk's latency during the rebuild, and its sustained rate for random data. None was measured.
