@@ -26,6 +26,12 @@ final class MovableChannel extends ChannelDuplexHandler {
   /** A socket stays on a network thread for this long after a bulk frame. */
   private static final long BULK_PLACEMENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * A link needs this much in bulk frames within that time. The single large frame after a stall
+   * would otherwise add two hand-offs to each small one, on a machine that is short of cores.
+   */
+  private static final int MIN_LINK_BULK_BYTES = 8 << 20;
+
   /** A network thread writes this much of a frame before it turns to its other sockets. */
   private static final int BULK_WRITE_BYTES = 1 << 20;
 
@@ -54,6 +60,8 @@ final class MovableChannel extends ChannelDuplexHandler {
   private PacedIoHandler.@Nullable Registration registration;
   private boolean moving;
   private long bulkEndNanos;
+  private long bulkPeriodEndNanos;
+  private long bulkPeriodBytes;
 
   /** Whether the socket's loop has a frame from {@link #writeFrame}, which forbids a move. */
   private boolean isWritingFrame;
@@ -117,9 +125,18 @@ final class MovableChannel extends ChannelDuplexHandler {
             });
   }
 
-  /** Makes the next {@link #updatePlacement} prefer a network thread. */
-  void recordBulkFrame() {
-    bulkEndNanos = owner.getNanos() + BULK_PLACEMENT_NANOS;
+  /** Makes the next {@link #updatePlacement} prefer a network thread, if that is worthwhile. */
+  void recordBulkFrame(int sizeBytes) {
+    long nowNanos = owner.getNanos();
+    if (nowNanos > bulkPeriodEndNanos) {
+      bulkPeriodEndNanos = nowNanos + BULK_PLACEMENT_NANOS;
+      bulkPeriodBytes = 0;
+    }
+    bulkPeriodBytes += sizeBytes;
+    if (connection.isClient() || bulkPeriodBytes >= MIN_LINK_BULK_BYTES) {
+      // The next period may need all its time to reach that size again.
+      bulkEndNanos = (connection.isClient() ? nowNanos : bulkPeriodEndNanos) + BULK_PLACEMENT_NANOS;
+    }
   }
 
   /**

@@ -222,7 +222,7 @@ final class SystemConnection implements Connection {
     }
     FrameChecksum.setHeader(buffer, headerIndex, frame.getSizeBytes() - payloadIndex);
     if (frame.getSizeBytes() >= MIN_CHECKED_BULK_FRAME_BYTES) {
-      target.recordBulkFrame();
+      target.recordBulkFrame(frame.getSizeBytes());
     }
     output = null;
     target.write(new CompositeFrame(frame.takeParts(), payloadIndex));
@@ -292,7 +292,7 @@ final class SystemConnection implements Connection {
         return;
       }
       if (channel != null && frameBytes >= MIN_BULK_FRAME_BYTES) {
-        channel.recordBulkFrame();
+        channel.recordBulkFrame(frameBytes);
       }
       startSharedFrame(frameBytes, parts, Collections.emptyIterator());
     } else {
@@ -493,7 +493,7 @@ final class SystemConnection implements Connection {
       }
       Objects.requireNonNull(channel).assemblyBudget.releaseBytes(sizeBytes);
       if (sizeBytes >= MIN_CHECKED_BULK_FRAME_BYTES) {
-        channel.recordBulkFrame();
+        channel.recordBulkFrame(sizeBytes);
       }
     }
     isFrameAnnounced = false;
