@@ -229,6 +229,8 @@ final class RewritePolicy {
    */
   private List<Segment> selectSmallSegments(
       List<Segment> segments, BitSet excludedIndexes, boolean isSparse, long maxBytes) {
+    // Such a segment is deleted before a merge pays off, unless retention has stopped.
+    boolean mergesShortLived = segments.size() > mergeThreshold;
     long[] sizesBytes = new long[segments.size()];
     for (int index = 0; index < sizesBytes.length; index++) {
       Segment segment = segments.get(index);
@@ -236,6 +238,7 @@ final class RewritePolicy {
           usage.isRewritable(segment)
                   && !excludedIndexes.get(index)
                   && SegmentClasses.isSparse(segment.segmentClass()) == isSparse
+                  && (mergesShortLived || !SegmentClasses.isShortLived(segment.segmentClass()))
               ? Math.max(Disk.UNCACHED_ALIGNMENT_BYTES, usage.getLiveBytes(segment))
               : maxBytes + 1;
     }

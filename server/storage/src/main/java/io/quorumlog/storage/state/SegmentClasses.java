@@ -69,6 +69,11 @@ public final class SegmentClasses {
     return segmentClass % 2 == 1;
   }
 
+  /** Returns whether the segments of {@code segmentClass} expire within minutes. */
+  public static boolean isShortLived(int segmentClass) {
+    return segmentClass - Density.fromClass(segmentClass).classOffset == 2 * SHORTEST_LIFETIME;
+  }
+
   /** Returns the class that {@link #selectClass} usually gives a log with much data. */
   public static int getDenseClass(@Nullable Retention retention) {
     return retention == null ? UNCLASSIFIED : 2 * classifyLifetime(retention);

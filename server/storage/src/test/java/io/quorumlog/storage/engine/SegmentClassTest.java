@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Even partition indexes belong to one topic, and odd ones to another. */
@@ -69,6 +70,20 @@ class SegmentClassTest {
     assertThat(replayed).isEqualTo(TestBatch.encodeAll(createBatches(checkpointCount, 400)));
     assertThat(harness.disk.getTotalReadBytes() - initialReadBytes)
         .isLessThan(4 * harness.openLog(7).getSizeBytes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "60, true"})
+  void mergesSparseSegmentsUnlessTheyExpireWithinMinutes(int retentionMinutes, boolean isMerged) {
+    evenRetention = new Retention(Duration.ofMinutes(retentionMinutes).toMillis(), false, false);
+    for (int round = 0; round < 30; round++) {
+      IntStream.range(0, 20).forEach(index -> appendCommitted(2 * index, 2000));
+      harness.waitForCheckpoint();
+    }
+
+    assertThat(harness.simulator.getEventCount("storage.segments_rewritten") > 0)
+        .isEqualTo(isMerged);
+    harness.assertContents(0, createBatches(30, 2000));
   }
 
   @Test
