@@ -103,7 +103,9 @@ class FetchCoalescingTest extends FetchFixture {
     "16, 10, 11, 17",
     "16, 20, 30, 34",
     "8, 300, 15, 17",
-    "32, 300, 23, 33",
+    "32, 10, 23, 33",
+    "32, 12, 60, 68",
+    "128, 300, 95, 129",
     "4, 70, 7, 9"
   })
   void responseIntervalGrowsWithTickAndConsumerCount(

@@ -24,6 +24,12 @@ final class FetchScheduler {
    */
   private static final long INTERVAL_PER_RESPONSE_NANOS = 2_000_000;
 
+  /**
+   * This many skip a tick of any length, because only a shortage of CPU time makes ticks so long,
+   * and fetches are most of a busy broker's messages.
+   */
+  private static final int MANY_RESPONSE_COUNT = 12;
+
   /** The records of a larger response cost more than its round trip, so waiting saves little. */
   private static final int MAX_SMALL_RESPONSE_BYTES = 16 << 10;
 
@@ -128,10 +134,11 @@ final class FetchScheduler {
   private void planNextRun() {
     long tickNanos = replicas.getTickIntervalNanos();
     long intervalNanos = 2 * tickNanos;
+    long justifiedNanos = smallResponseCount * INTERVAL_PER_RESPONSE_NANOS;
     skipsTicks =
         tickNanos > 0
-            && intervalNanos
-                <= Math.min(maxIntervalNanos, smallResponseCount * INTERVAL_PER_RESPONSE_NANOS);
+            && intervalNanos <= maxIntervalNanos
+            && (intervalNanos <= justifiedNanos || smallResponseCount >= MANY_RESPONSE_COUNT);
     if (skipsTicks) {
       // Other brokers choose the same multiples, so a consumer wakes once for all their responses.
       earliestRunNanos = (lastRunNanos / intervalNanos + 1) * intervalNanos;

@@ -15,7 +15,7 @@ public final class RequestSettings {
   public static final Setting<Duration> MAX_FETCH_INTERVAL =
       Setting.ofMillis(
           "fetch.coalescing.max.ms",
-          32,
+          128,
           0,
           "The longest interval at which a busy broker with many active consumers answers their waiting fetches. It is also at most two replication ticks. 0 answers after every tick, which lowers end-to-end latency and costs CPU in brokers and consumers.");
   public static final Setting<Integer> MAX_DECOMPRESSED_BYTES =
