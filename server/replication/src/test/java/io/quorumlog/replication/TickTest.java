@@ -42,6 +42,21 @@ class TickTest {
   }
 
   @Test
+  void leaderSharesItsSyncWithFramesThatArriveLate() {
+    cluster.simulator.getNetwork().setDelay(Duration.ofMillis(4), Duration.ofMillis(5));
+    runLoad(1, 2, 3, 4, 5);
+    runLoad(1, 2, 3, 4, 5);
+    IntStream.rangeClosed(1, BROKER_COUNT)
+        .forEach(id -> cluster.getBroker(id).store().addSyncListener(() -> syncCount++));
+
+    LongSummaryStatistics latencyMillis = runLoad(1, 2, 3, 4, 5);
+
+    // The slow acknowledgements have doubled the interval.
+    assertThat(syncCount).isLessThan(2 * BROKER_COUNT * TICKS_PER_SECOND / 2);
+    assertThat(latencyMillis.getMax()).isLessThan(3 * INTERVAL_MILLIS);
+  }
+
+  @Test
   void lightlyLoadedLeaderCannotRaiseTheSyncRateOfABusyFollowerMuch() {
     runLoad(1);
     cluster.getBroker(1).store().addSyncListener(() -> syncCount++);

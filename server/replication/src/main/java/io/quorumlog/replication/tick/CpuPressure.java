@@ -31,6 +31,7 @@ final class CpuPressure {
   private @Nullable LoopLoad sampleStart;
   private long intervalNanos;
   private boolean isMachineBusy;
+  private long meanCoreWaitNanos;
 
   CpuPressure(long nominalNanos, Supplier<LoopLoad> loadSampler) {
     this.minNanos = Math.max(1, nominalNanos / NOMINAL_TO_MIN_INTERVAL_RATIO);
@@ -39,6 +40,22 @@ final class CpuPressure {
 
   long getIntervalNanos() {
     return intervalNanos;
+  }
+
+  /**
+   * Returns the interval, up to {@code maxNanos}, that costs no more than the waits for cores on a
+   * busy machine do, or 0.
+   */
+  long getSaturatedNanos(long maxNanos) {
+    long targetNanos = INTERVAL_TO_CORE_WAIT_RATIO * meanCoreWaitNanos;
+    if (!isMachineBusy || targetNanos < minNanos) {
+      return 0;
+    }
+    long saturatedNanos = maxNanos;
+    while (saturatedNanos / 2 >= targetNanos) {
+      saturatedNanos /= 2;
+    }
+    return saturatedNanos;
   }
 
   /** Returns 0 for no interval, 1 for the shortest, and one more for each doubling of it. */
@@ -59,12 +76,17 @@ final class CpuPressure {
     }
   }
 
+  /** Sets the interval to 0, and takes no samples until the next {@link #adaptInterval}. */
+  void suspendSampling() {
+    intervalNanos = 0;
+    sampleStart = null;
+    meanCoreWaitNanos = 0;
+  }
+
   /** Halves the interval, keeps it, or raises it by powers of two up to {@code maxNanos}. */
   void adaptInterval(long nowNanos, long maxNanos) {
     intervalNanos = Math.min(intervalNanos, maxNanos);
-    if (maxNanos == 0) {
-      sampleStart = null;
-    } else if (sampleStart == null) {
+    if (sampleStart == null) {
       sampleStart = loadSampler.get();
     } else if (nowNanos - sampleStart.elapsedNanos() >= SAMPLE_NANOS) {
       LoopLoad sampleEnd = loadSampler.get();
@@ -77,6 +99,7 @@ final class CpuPressure {
     isMachineBusy =
         load.getMachineUtilization()
             > (isMachineBusy ? LOW_MACHINE_UTILIZATION : HIGH_MACHINE_UTILIZATION);
+    meanCoreWaitNanos += (load.getMeanCoreWaitNanos() - meanCoreWaitNanos) / 4;
     long doubledNanos = Math.max(minNanos, 2 * intervalNanos);
     double targetNanos = INTERVAL_TO_CORE_WAIT_RATIO * (double) load.getMeanCoreWaitNanos();
     if (load.getUtilization() > HIGH_UTILIZATION

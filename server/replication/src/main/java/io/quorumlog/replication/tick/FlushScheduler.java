@@ -182,7 +182,13 @@ public final class FlushScheduler {
   }
 
   private void scheduleSync() {
-    syncTrigger.runWithin(activeLinkCount >= expectedLinkCount ? 0 : interval.getSyncDelayNanos());
+    if (activeLinkCount >= expectedLinkCount) {
+      syncTrigger.runWithin(0);
+    } else if (activeLinkCount == 0) {
+      syncTrigger.runWithin(interval.getLeaderSyncDelayNanos());
+    } else {
+      syncTrigger.runWithin(interval.getSyncDelayNanos());
+    }
   }
 
   private void startSync() {

@@ -8,9 +8,9 @@ import java.util.function.Supplier;
  * The interval between the ticks of {@link FlushScheduler}. It is what {@link CpuPressure} asks
  * for, here or at a peer, within a limit. That is 0 under light load, where a tick would gather
  * nothing, and grows with the append rate in powers of two, so the ticks of a busier broker are
- * also ticks of its peers. At the limit it is stretched further while the peers are slow to
- * acknowledge, so that a shortage of CPU time makes batches larger
- * (journal/messages-per-record.md).
+ * also ticks of its peers. On a saturated machine it also grows with the wait for a core. At the
+ * limit it is stretched further while the peers are slow to acknowledge, so that a shortage of CPU
+ * time makes batches larger (journal/messages-per-record.md).
  */
 public final class TickInterval {
   /** The share of the busy rate below which the interval is 0. */
@@ -18,6 +18,9 @@ public final class TickInterval {
 
   /** A tick costs four messages per peer, so with more peers than this the interval is doubled. */
   private static final int MAX_NOMINAL_PEER_COUNT = 2;
+
+  /** A producer that waits for each acknowledgement stays below this, whatever the interval. */
+  private static final int MIN_APPENDS_PER_TICK = 4;
 
   private static final int MAX_HALVING_COUNT = 6;
   private static final int SYNC_DELAY_DIVISOR = 4;
@@ -53,6 +56,14 @@ public final class TickInterval {
   /** Returns how long a sync waits for the frames of further peers. */
   long getSyncDelayNanos() {
     return Math.min(intervalNanos, nominalNanos) / SYNC_DELAY_DIVISOR;
+  }
+
+  /**
+   * Returns how long a sync waits while no peer's frame has arrived. Its batches cannot commit
+   * before the peers have acknowledged them, so half of that time is free.
+   */
+  long getLeaderSyncDelayNanos() {
+    return Math.clamp((long) meanLatencyNanos / 2, getSyncDelayNanos(), intervalNanos / 2);
   }
 
   /**
@@ -114,11 +125,23 @@ public final class TickInterval {
     latencySumNanos = 0;
     latencyCount = 0;
     long maxNanos = halvingCount > MAX_HALVING_COUNT ? 0 : fullNanos >> halvingCount;
-    pressure.adaptInterval(nowNanos, maxNanos);
+    long saturatedNanos = pressure.getSaturatedNanos(fullNanos);
+    if (gathersAppends(saturatedNanos)) {
+      maxNanos = Math.max(maxNanos, saturatedNanos);
+    }
+    if (maxNanos > 0 || gathersAppends(fullNanos)) {
+      pressure.adaptInterval(nowNanos, maxNanos);
+    } else {
+      pressure.suspendSampling();
+    }
     long peerNanos = Math.min(maxNanos, pressure.convertGradeToNanos(peerPressureGrade));
     unstretchedNanos = Math.max(pressure.getIntervalNanos(), peerNanos);
     stretch = unstretchedNanos == maxNanos ? computeStretch() : 1;
     intervalNanos = stretch * unstretchedNanos;
+  }
+
+  private boolean gathersAppends(long tickNanos) {
+    return appendsPerSecond * tickNanos / 1e9 >= MIN_APPENDS_PER_TICK;
   }
 
   /** Drops the interval, because producers now retry their batches one per round trip. */

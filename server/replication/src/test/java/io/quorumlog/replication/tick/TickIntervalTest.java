@@ -125,6 +125,30 @@ class TickIntervalTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "1000, 20, 300, 16",
+    "1000, 20, 150, 8",
+    "1000, 20, 20, 0",
+    "1000, 80, 300, 0",
+    "200, 20, 5000, 0",
+    "5000, 20, 20, 8"
+  })
+  void followsCoreWaitBeyondTheLimitOfTheRateOnABusyMachine(
+      int appendsPerSecond, int idlePercent, long coreWaitMicros, long expectedMillis) {
+    TickInterval interval = createInterval();
+    machineIdlePercent = idlePercent;
+
+    for (int second = 0; second < 30; second++) {
+      for (int count = 0; count < appendsPerSecond; count++) {
+        interval.countAppend();
+      }
+      advanceSecond(interval, 4, 0.1, coreWaitMicros);
+    }
+
+    assertThat(interval.getNanos()).isEqualTo(expectedMillis * 1_000_000);
+  }
+
+  @ParameterizedTest
   @CsvSource({"10, 0", "40, 1", "150, 3", "5000, 5"})
   void reportsItsOwnPressure(long coreWaitMicros, int expectedGrade) {
     TickInterval interval = createInterval();
