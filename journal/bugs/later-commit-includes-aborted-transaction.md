@@ -8,12 +8,19 @@ Found with librdkafka 2.14 on real processes, and then staged in the simulator f
 **Fix, for `transaction.version=2`.** A transaction's marker has at most the epoch after that of its batches. A commit marker with a higher one proves that a marker was lost, so the leader first aborts the open transaction.
 Its real outcome is unknown. Hiding committed records is a loss that the operator has accepted, and showing aborted ones is not. A batch of a later epoch was already refused.
 
-**Open, for the original protocol.** Its transactions share one epoch. None of these options was built:
+**Fix, for the original protocol.** Its transactions share one epoch, so the last option gives each a number:
 
-| Option | Limit |
+| Option | Result |
 |---|---|
-| Abort all open transactions at an operator's election | It loses committed records if the elected log was complete and their marker was still pending |
-| After such an election, refuse batches that continue an inherited transaction | Safe, but it misses a commit marker whose own batches were lost too |
-| Write the previous marker before each transaction that does not follow it directly, so that the open transaction's number is known | Exact. It costs up to one marker per transaction and partition, and needs a feature level to tell such transactions from older ones |
+| Abort all open transactions at an operator's election | Not built. It loses committed records if the elected log was complete and their marker was still pending, as after any `recover-metadata` |
+| After such an election, refuse batches that continue an inherited transaction | Not built. It misses a commit marker whose own batches were lost too |
+| Write the previous marker before each transaction that does not follow it directly | Built. It costs up to one marker per transaction and partition, and no round trip. The cost was not measured |
 
-**Tests.** `TransactionReplicaTest.laterCommitExcludesTransactionWhoseAbortMarkerAnElectionHasLost` failed before the fix. Its counterpart for the original protocol is expected to fail.
+The leader compares that number with a commit marker's, and with a new verification before it continues the transaction. It does so only for a transaction that began before an unclean election.
+That needs no feature level: a transaction from an earlier release, which lacks the marker, can be aborted wrongly only by such an election.
+
+**Open.** No marker precedes an id's first transaction, because its records would then not start at offset 0. So the leader cannot tell its protocol, and takes a commit marker of the next epoch for its own, as it is in version 2.
+That needs a first transaction that is aborted, a restart, and a second one whose records are lost while its marker is pending.
+
+**Tests.** Both `laterCommit...` tests of `TransactionReplicaTest` failed before their fixes. `ongoingTransactionSurvivesUncleanElection` checks that nothing else is aborted, and the open case is expected to fail.
+`spec/markers.pml` fails without the additional marker, and without the new verification.

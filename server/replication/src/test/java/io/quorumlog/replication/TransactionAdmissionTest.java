@@ -194,7 +194,8 @@ class TransactionAdmissionTest {
 
     openTransaction(1, 2);
     writeMarker(PRODUCER_ID, 2, true);
-    assertThat(getLog().getStableOffset()).isEqualTo(4);
+    // The forced abort has no number, so a marker of the first transaction precedes the second.
+    assertThat(getLog().getStableOffset()).isEqualTo(5);
   }
 
   @Test

@@ -92,8 +92,12 @@ final class LeaderTransactions {
       return open == null || refuseBatch(callback, Errors.INVALID_TXN_STATE);
     }
     if (open != null && open.producerEpoch() >= producerEpoch) {
-      return open.producerEpoch() == producerEpoch
-          || refuseBatch(callback, Errors.INVALID_PRODUCER_EPOCH);
+      if (open.producerEpoch() > producerEpoch) {
+        return refuseBatch(callback, Errors.INVALID_PRODUCER_EPOCH);
+      }
+      return callback.restartsSequencePerTransaction()
+          || !predatesUncleanElection(open)
+          || admitAfterUncleanElection(open, batch, callback);
     }
     Verification verification = verificationsByProducerId.remove(producerId);
     if (!log.isAcceptingTransactions() || !areFollowersAcceptingTransactions()) {
@@ -112,7 +116,8 @@ final class LeaderTransactions {
     if (!verification.follows(lastMarker)) {
       return refuseBatch(callback, Errors.NOT_ENOUGH_REPLICAS);
     }
-    repeatPreviousMarker(producerId, verification, lastMarker);
+    repeatPreviousMarker(
+        producerId, verification, lastMarker, !callback.restartsSequencePerTransaction());
     return true;
   }
 
@@ -140,13 +145,19 @@ final class LeaderTransactions {
    */
   void abortEarlierTransaction(TransactionMarker marker) {
     OpenTransaction open = log.findOpenTransaction(marker.producerId());
-    if (open != null && marker.isCommit() && marker.producerEpoch() > open.producerEpoch() + 1) {
-      LOG.warn(
-          "Aborting {} in partition {}: its marker is lost, and {} ends a later transaction",
-          open,
-          leader.getPartitionId(),
-          marker);
-      leader.writeMarker(open.createForcedAbort(), _ -> {});
+    if (open == null || !marker.isCommit()) {
+      return;
+    }
+    // Otherwise the transaction may be of transaction.version=2, and follow any earlier marker.
+    boolean isNumberKnown =
+        marker.producerEpoch() == open.producerEpoch()
+            || (open.previousMarker() != null
+                && open.previousMarker().producerEpoch() == open.producerEpoch());
+    if (marker.producerEpoch() > open.producerEpoch() + 1
+        || (isNumberKnown
+            && predatesUncleanElection(open)
+            && !isNextNumber(open.previousMarker(), marker.transactionNumber()))) {
+      abortWithLostMarker(open, marker.transactionNumber());
     }
   }
 
@@ -174,16 +185,59 @@ final class LeaderTransactions {
                 .forEach(held -> refuseBatch(held.callback(), Errors.NOT_LEADER_OR_FOLLOWER)));
   }
 
+  /** In the original protocol, only a verification shows whether a batch belongs to {@code open}. */
+  private boolean admitAfterUncleanElection(
+      OpenTransaction open, ByteBuf batch, Replica.AppendCallback callback) {
+    Verification verification = verificationsByProducerId.get(open.producerId());
+    if (verification == null || verification.producerEpoch != open.producerEpoch()) {
+      startVerification(batch, callback);
+      return false;
+    }
+    if (isNextNumber(open.previousMarker(), verification.transactionNumber)) {
+      return true;
+    }
+    abortWithLostMarker(open, verification.transactionNumber);
+    return admitBatch(batch, callback);
+  }
+
+  private boolean predatesUncleanElection(OpenTransaction open) {
+    DivergedRecords elections = services.divergedRecords();
+    return elections.hasHadUncleanElection(leader.getPartitionId())
+        && elections.predatesUncleanElection(
+            leader.getPartitionId(), log.findEpochOfOffset(open.firstOffset()));
+  }
+
+  private void abortWithLostMarker(OpenTransaction open, int laterNumber) {
+    LOG.warn(
+        "Aborting {} in partition {}: its marker is lost, and its producer is at transactionNumber={}",
+        open,
+        leader.getPartitionId(),
+        laterNumber);
+    leader.writeMarker(open.createForcedAbort(), _ -> {});
+  }
+
+  /** Returns whether no transaction can lie between {@code marker} and {@code transactionNumber}. */
+  private static boolean isNextNumber(@Nullable TransactionMarker marker, int transactionNumber) {
+    return transactionNumber == FIRST_TRANSACTION_NUMBER
+        || (marker != null && marker.transactionNumber() == transactionNumber - 1);
+  }
+
   /**
    * A delayed marker is recognized by the marker before the open transaction. If a replica may have
-   * forgotten that one, it is written again.
+   * forgotten that one, it is written again. Transactions that share an epoch always follow their
+   * predecessor's marker, because nothing else in the log has their number.
    */
   private void repeatPreviousMarker(
-      long producerId, Verification verification, @Nullable TransactionMarker lastMarker) {
+      long producerId,
+      Verification verification,
+      @Nullable TransactionMarker lastMarker,
+      boolean sharesEpoch) {
     int previousNumber = verification.transactionNumber - 1;
-    if (log.mayHaveForgottenMarkers()
-        && verification.transactionNumber != FIRST_TRANSACTION_NUMBER
-        && (lastMarker == null || lastMarker.transactionNumber() != previousNumber)) {
+    boolean isOfEarlierEpoch =
+        lastMarker != null && lastMarker.producerEpoch() != verification.producerEpoch;
+    if ((sharesEpoch || log.mayHaveForgottenMarkers())
+        && !isNextNumber(
+            sharesEpoch && isOfEarlierEpoch ? null : lastMarker, verification.transactionNumber)) {
       services.environment().runtime().countEvent("replication.marker_repeated");
       leader.writeMarker(
           new TransactionMarker(

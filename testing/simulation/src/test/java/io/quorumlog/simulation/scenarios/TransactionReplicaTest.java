@@ -31,6 +31,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -182,7 +183,6 @@ class TransactionReplicaTest {
   }
 
   @Test
-  @ExpectedToFail("both transactions have one producer epoch, and a batch has no other number")
   void laterCommitOfOriginalProtocolExcludesTransactionWhoseAbortMarkerAnElectionHasLost() {
     var producer = new Producer("a", /* usesVersion2= */ false);
     abortTransactionWithoutBroker3(producer);
@@ -193,7 +193,56 @@ class TransactionReplicaTest {
     producer.writeValue("committed");
     producer.endTransaction(true);
 
-    assertThat(readCommittedValues()).doesNotContain("aborted");
+    assertThat(readCommittedValues()).containsExactly("committed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitOfOriginalProtocolWhoseBatchesAreLostExcludesAbortedTransaction(boolean restarts) {
+    var producer = new Producer("a", /* usesVersion2= */ false);
+    producer.commitTransactionElsewhere();
+    abortTransactionWithoutBroker3(producer);
+    commitLostTransaction(restarts ? new Producer("a", /* usesVersion2= */ false) : producer);
+  }
+
+  @Test
+  @ExpectedToFail("no marker precedes an id's first transaction, so its protocol is unknown")
+  void commitOfRestartedProducerWhoseBatchesAreLostExcludesItsFirstTransaction() {
+    abortTransactionWithoutBroker3(new Producer("a", /* usesVersion2= */ false));
+    commitLostTransaction(new Producer("a", /* usesVersion2= */ false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void ongoingTransactionSurvivesUncleanElection(boolean usesVersion2, boolean writesAgain) {
+    changeTopic("min.insync.replicas", "1");
+    moveReplicas(1, 3);
+    var producer = new Producer("a", usesVersion2);
+    producer.writeValue("first");
+    producer.endTransaction(true);
+    producer.commitTransactionElsewhere();
+    producer.writeValue("before");
+    new RecoveryScenario(scenario).crashAndForget(3);
+    var other = new Producer("b");
+    other.writeValue("lost");
+    electBroker3Uncleanly();
+
+    if (writesAgain) {
+      producer.writeValue("after");
+    }
+    producer.endTransaction(true);
+
+    assertThat(readCommittedValues())
+        .isEqualTo(List.of("first", "before", "after").subList(0, writesAgain ? 3 : 2));
+  }
+
+  private void commitLostTransaction(Producer producer) {
+    producer.writeValue("lost");
+    electBroker3Uncleanly();
+
+    producer.endTransaction(true);
+
+    assertThat(readCommittedValues()).isEmpty();
   }
 
   /** Leaves broker 3 with the transaction's record but not its marker, and the ISR as broker 1. */
@@ -346,6 +395,24 @@ class TransactionReplicaTest {
       TransactionReplicaTest.this.<Boolean>repeatUntilSuccess(
           callback ->
               requests.addPartition(getCoordinatorId(), identity, scenario.partition, callback));
+    }
+
+    /** Runs a transaction that has only an offset, and so leaves no marker in the partition. */
+    void commitTransactionElsewhere() {
+      if (!requests.usesVersion2()) {
+        TransactionReplicaTest.this.<Boolean>repeatUntilSuccess(
+            callback -> requests.addGroup(getCoordinatorId(), identity, "group", callback));
+      }
+      TransactionReplicaTest.this.<Boolean>repeatUntilSuccess(
+          callback ->
+              requests.commitOffset(
+                  scenario.cluster.getCoordinatorId("group"),
+                  identity,
+                  "group",
+                  scenario.partition,
+                  1,
+                  callback));
+      endTransaction(true);
     }
 
     void writeValue(String value) {
