@@ -37,22 +37,42 @@ Simulated: 160 seeds, about half with pipelines, violated no rule of `Transactio
 
 On real processes, `verify` held through 22 faults of 22 kinds with 3,489 commits. In a run of 8 faults, the only 18 failed transactions were the deliberate zombies.
 
-Applications then ran inside the fault tester's namespaces, while it killed, paused, wiped and cut off nodes. A script, which is not in the repository, killed one of them or paused it for 12 s every 6 s.
+`transaction-marker-before-commit` survived the seeds at first. It needs a lost outcome, markers that reach only some participants, and a client that does not repeat its commit, since a retry restores the outcome.
+The `replication` profile now delays a coordinator's replication before one commit in 20, and crashes both it and the client. Its seeds 2, 5 and 15 catch the mutant, and 40 pass without it.
 
-| Application | Run 1: 25,200 records, 24 application faults | Run 2: 19,230 records, 17 application faults |
-|---|---|---|
-| Streams 4.4, `exactly_once_v2`, two instances | Exact | Exact |
-| librdkafka 2.14 loop, two instances | Exact | Exact |
-| Connect 4.4, exactly-once source, with its own records | Exact | Exact |
-| Flink 2.0, `INCREMENTING` | Exact | Exact |
-| Flink 2.0, `POOLING` | No output: that build lacked DescribeProducers | Exact |
+## Applications
 
-`ExactlyOnceTest` repeats the kills and pauses in CI, without Flink.
+A script outside the repository first ran Streams, librdkafka, Connect and Flink 2.0 through 41 kills and pauses, with exact output. `ExactlyOnceRun` replaces it and the earlier test on loopback, which could cut no link and had no Flink.
+It uses the fault tester's 30 kinds of fault, and overlaps each with one of five faults of the applications, or none. These runs shared four cores:
 
-`transaction-marker-before-commit` was not caught in about 8 minutes of seeds on a loaded machine. Only the model rejects that rule so far.
+| Seed | Episodes | Records of each application; of the Connect source | Aborted records, lowest to highest application | Output |
+|---|---|---|---|---|
+| 1 | 18 | 38,760; 6,655 | 4 to 112 | Exact |
+| 2 | 33 | 65,520; 11,682 | 5 to 138 | Exact |
+
+They showed no defect of the server. The first attempt ended in the harness: the Java `Admin` failed `listTransactions` with "Unexpected key set" after a broker's restart, so each call now has a new one.
+
+The three episodes of CI reject a server with the mutant `transaction-abort-outcome` (Streams lacked numbers after the first) and one with `transaction-aborted-offsets` (the Java loop lacked one after the second). Each ran once.
 
 ## Speed
 
-The first version was [measured beside Kafka](../docs/performance.md#transactions), and nothing has been tuned. Delaying the record of a completion, so that the next transaction's replaces it, was not tried.
+The first version was [measured beside Kafka](../docs/performance.md#transactions), and its commits have not been tuned. Delaying the record of a completion, so that the next transaction's replaces it, was not tried.
 
-A broker crash under 50 transactions per second aborted none, and the slowest took 326 ms. That was one run on a loaded machine, without a comparison.
+## A coordinator's crash
+
+32 AMD EPYC vCPUs, 4 brokers, 128 Java producers and 100 transactions per second. The rows ran alternately, each on a new cluster. No run aborted a transaction. Times are in milliseconds.
+
+| System | Longest commit | Longest write without a transaction |
+|---|---|---|
+| Kafka 4.4, tuned | 3,944 (with much steal), 1,548, 1,821 | 1,462, 1,639, 1,371 |
+| FindCoordinator answers at once | 225, 414, 230 | 37, 21, 37 |
+| It waits for a pending fencing | 227, 226, 231 | 29, 34, 28 |
+| The same, with `retry.backoff.ms=10` | 55, 47, 61 | 24, 22, 27 |
+
+The target, a write's stall plus 100, is missed by about 100. The wait in FindCoordinator does not change the median, and three runs cannot show whether it removes the outlier.
+
+**What stands in the way** is the client. A producer that finds its cached coordinator dead looks up the new one, connects, and then sleeps for `retry.backoff.ms` before it sends (`Sender.maybeSendAndPollTransactionalRequest`).
+A debug log showed that sleep, and no error from a coordinator. Lowering the backoff by 90 lowers the stall by 172, so the slowest transactions sleep twice. That fits the one producer in 16 whose id and group were both on the crashed broker.
+The server's share is about 35. It cannot shorten a sleep that follows its correct answer, and a hash of the client's own names selects both coordinators.
+
+Not built: naming the likely successor before the fencing, so that one sleep overlaps the failover. It could save at most the write's stall, and a wrong guess costs another 100.

@@ -185,7 +185,9 @@ final class LeaderTransactions {
                 .forEach(held -> refuseBatch(held.callback(), Errors.NOT_LEADER_OR_FOLLOWER)));
   }
 
-  /** In the original protocol, only a verification shows whether a batch belongs to {@code open}. */
+  /**
+   * In the original protocol, only a verification shows whether a batch belongs to {@code open}.
+   */
   private boolean admitAfterUncleanElection(
       OpenTransaction open, ByteBuf batch, Replica.AppendCallback callback) {
     Verification verification = verificationsByProducerId.get(open.producerId());
@@ -216,7 +218,9 @@ final class LeaderTransactions {
     leader.writeMarker(open.createForcedAbort(), _ -> {});
   }
 
-  /** Returns whether no transaction can lie between {@code marker} and {@code transactionNumber}. */
+  /**
+   * Returns whether no transaction can lie between {@code marker} and {@code transactionNumber}.
+   */
   private static boolean isNextNumber(@Nullable TransactionMarker marker, int transactionNumber) {
     return transactionNumber == FIRST_TRANSACTION_NUMBER
         || (marker != null && marker.transactionNumber() == transactionNumber - 1);
