@@ -49,6 +49,7 @@ It uses the fault tester's 30 kinds of fault, and overlaps each with one of five
 |---|---|---|---|---|
 | 1 | 18 | 38,760; 6,655 | 4 to 112 | Exact |
 | 2 | 33 | 65,520; 11,682 | 5 to 138 | Exact |
+| 3, with the [additional markers](bugs/later-commit-includes-aborted-transaction.md) | 15 | 27,570; 4,802 | 2 to 81 | Exact |
 
 They showed no defect of the server. The first attempt ended in the harness: the Java `Admin` failed `listTransactions` with "Unexpected key set" after a broker's restart, so each call now has a new one.
 
