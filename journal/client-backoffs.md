@@ -47,7 +47,7 @@ can end that backoff. All Java producers now get it. Two runs without it stalled
 A failback has about eight steps. In each, a producer is refused, refreshes in 20 to 35, and retries in one to three round trips. On `standard` the worst of a return's 60 episodes was 120 to 230.
 
 **Not explained: returns of 1,760 to 1,970,** in 5 of 19 runs of `standard` without heavy steal, with and without the bootstrap change. In the two traced ones, one producer had a Metadata request outstanding for that long, and its Produce responses waited behind it.
-The wrong guess was a TCP window below the segment size. In a run with a refresh of 1,560, the broker's socket had a zero window and 209 kB unsent, and the sender made only six iterations, so the client was not reading. Why is unknown.
+The wrong guess was a TCP window below the segment size. In a run with a refresh of 1,560, the broker's socket had a zero window and 209 kB unsent, and the sender made only six iterations, so the client was not reading. The guess was right after all: see [failover-waits.md](failover-waits.md).
 
 ## A takeover on saturated CPUs
 
