@@ -2,6 +2,7 @@ package io.quorumlog.node.oauth;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -19,6 +20,9 @@ import io.quorumlog.broker.security.TokenVerifier;
 import io.quorumlog.broker.security.TokenVerifier.Accepted;
 import io.quorumlog.broker.security.TokenVerifier.Rejected;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,15 +114,60 @@ class JwksTokenVerifierTest {
         .hasMessageContaining("jwks.json");
   }
 
+  /** A rejection would end a transactional producer whose token has a newly published key. */
+  @Test
+  void reportsOutageForUnknownKeyThatCannotBeFetched() throws Exception {
+    String token = signClaims(key, createClaims());
+    assertThat(verifier.verifyToken(token)).isInstanceOf(Accepted.class);
+    Files.delete(jwksFile);
+    // The library fetches again only in a later millisecond than that of its cached keys.
+    Thread.sleep(5);
+
+    assertThatThrownBy(
+            () -> verifier.verifyToken(signClaims(generateKey("second"), createClaims())))
+        .isInstanceOf(IOException.class);
+    assertThat(verifier.verifyToken(token)).isInstanceOf(Accepted.class);
+    assertThat(verifier.verifyToken(signClaims(generateKey("first"), createClaims())))
+        .isInstanceOf(Rejected.class);
+  }
+
+  /** No single read times out. The broker's other tokens wait for this call. */
+  @Test
+  void abandonsFetchWhoseResponseNeverEnds() throws Exception {
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Thread responder = Thread.ofPlatform().daemon().start(() -> sendEndlessResponse(server));
+      verifier = createVerifier("http://127.0.0.1:" + server.getLocalPort(), Duration.ofHours(1));
+      String token = signClaims(key, createClaims());
+
+      assertTimeoutPreemptively(
+          Duration.ofSeconds(30),
+          () ->
+              assertThatThrownBy(() -> verifier.verifyToken(token))
+                  .isInstanceOf(IOException.class));
+      assertThat(responder.join(Duration.ofSeconds(30))).as("the connection is closed").isTrue();
+    }
+  }
+
+  private static void sendEndlessResponse(ServerSocket server) {
+    try (Socket socket = server.accept()) {
+      socket.getOutputStream().write("HTTP/1.0 200 OK\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      while (true) {
+        socket.getOutputStream().write(' ');
+        Thread.sleep(100);
+      }
+    } catch (IOException | InterruptedException _) {
+      // The verifier has closed the connection.
+    }
+  }
+
   private TokenVerifier createVerifier(Duration refreshInterval) {
+    return createVerifier(jwksFile.toUri().toString(), refreshInterval);
+  }
+
+  private static TokenVerifier createVerifier(String jwksUrl, Duration refreshInterval) {
     return new JwksTokenVerifier(
         new OAuthConfig(
-            jwksFile.toUri().toString(),
-            refreshInterval,
-            "issuer",
-            List.of("cluster", "broker"),
-            "sub",
-            30));
+            jwksUrl, refreshInterval, "issuer", List.of("cluster", "broker"), "sub", 30));
   }
 
   private JWTClaimsSet.Builder createClaims() {
