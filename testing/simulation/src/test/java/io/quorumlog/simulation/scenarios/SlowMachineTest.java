@@ -209,7 +209,7 @@ class SlowMachineTest {
       produceForMillis(7000);
     }
 
-    assertThat(scenario.getEventCount("controller.broker_slow")).isLessThanOrEqualTo(2);
+    assertThat(scenario.getEventCount("controller.broker_slow")).isOne();
     assertThat(scenario.getState().isrMask()).isEqualTo(initialState.isrMask());
   }
 

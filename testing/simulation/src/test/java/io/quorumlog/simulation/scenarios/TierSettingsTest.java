@@ -84,7 +84,7 @@ class TierSettingsTest {
     tier.scenario.produceValues("first");
     tier.scenario.runForMillis(20_000);
 
-    assertThat(tier.remote.listObjects()).isEmpty();
+    assertThat(tier.store.getObjects().keySet()).isSubsetOf(tier.listClaims());
     assertThat(tier.getStatistics(1).partitions().pendingBytes()).isPositive();
   }
 

@@ -49,6 +49,9 @@ public final class ExactlyOnceRun {
   private static final int MAX_HOLD_MILLIS = 14_000;
   private static final int MAX_FAULT_GAP_MILLIS = 500;
 
+  /** The least duration of {@link #FIRST_EPISODES}, so that a short run has zombies. */
+  private static final int ZOMBIE_HOLD_MILLIS = 8000;
+
   /** Precede the shuffled rounds of all kinds, so that a short run has them. */
   private static final List<Episode> FIRST_EPISODES =
       List.of(
@@ -65,7 +68,14 @@ public final class ExactlyOnceRun {
     CUT_FROM_ONE_BROKER
   }
 
-  private record Episode(FaultKind nodeFault, ApplicationFault applicationFault) {}
+  private record Episode(FaultKind nodeFault, ApplicationFault applicationFault) {
+    /** Returns whether all applications must catch up while the nodes are still down. */
+    boolean requiresProgress() {
+      return nodeFault == FaultKind.KILL_BROKER_AND_ACTIVE_CONTROLLER
+          && (applicationFault == ApplicationFault.NONE
+              || applicationFault == ApplicationFault.KILL);
+    }
+  }
 
   private final Random random;
   private final FaultyCluster cluster;
@@ -142,7 +152,10 @@ public final class ExactlyOnceRun {
 
   private void runEpisode(Episode episode, String host) throws Exception {
     List<Integer> targetIds = episode.nodeFault().prepareTargets(cluster, health, random);
-    int holdMillis = random.nextInt(MIN_HOLD_MILLIS, MAX_HOLD_MILLIS);
+    int holdMillis =
+        Math.max(
+            random.nextInt(MIN_HOLD_MILLIS, MAX_HOLD_MILLIS),
+            FIRST_EPISODES.contains(episode) ? ZOMBIE_HOLD_MILLIS : 0);
     System.out.printf(
         "%tT %s of %s, coordinators of %d ids; %s of %s; for %d ms%n",
         LocalTime.now(ZoneOffset.UTC),
@@ -163,6 +176,9 @@ public final class ExactlyOnceRun {
     }
     long endNanos = System.nanoTime() + Duration.ofMillis(holdMillis).toNanos();
     superviseUntil("the faults end", () -> System.nanoTime() >= endNanos);
+    if (episode.requiresProgress()) {
+      waitForProgress();
+    }
     assertThat(cluster.listExitedIds()).as("nodes that have exited").isEmpty();
     cluster.undoFaults();
     applications.signalInstances(host, Signal.CONT);
