@@ -42,6 +42,12 @@ public final class SecuritySettings {
           10_000,
           10,
           "How long a SASL client may take to authenticate.");
+
+  /**
+   * Bounds how long a session outlasts a changed password or a removed signing key. It is off
+   * because clients without re-authentication lose all their connections at once. Enable it if all
+   * clients support KIP-368. See journal/shared-cluster.md.
+   */
   static final Setting<Duration> MAX_SESSION_LIFETIME =
       Setting.ofMillis(
           "connections.max.reauth.ms",

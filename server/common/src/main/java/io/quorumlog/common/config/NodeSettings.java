@@ -112,12 +112,20 @@ public final class NodeSettings {
           NodeSettings::parseSecurityProtocols,
           "NAME:PROTOCOL for each listener that is not named after its protocol: PLAINTEXT, SSL, SASL_PLAINTEXT or SASL_SSL.");
 
+  /**
+   * Encrypts metrics, names and passwords. It is off because it needs a certificate. Enable it if
+   * the HTTP listener is reachable from an untrusted network. See journal/shared-cluster.md.
+   */
   public static final Setting<Boolean> HTTP_TLS =
       Setting.ofBoolean(
           "http.tls.enable",
           false,
           "Whether the HTTP endpoints use TLS, with the ssl.* keys or those after listener.name.http.");
 
+  /**
+   * Hides topic and group names from clients without a password. It is off because every scraper
+   * then needs one. Enable it together with {@link #HTTP_TLS}. See journal/shared-cluster.md.
+   */
   public static final Setting<String> HTTP_PASSWORD_FILE =
       Setting.ofString(
           "http.password.file",
