@@ -54,6 +54,7 @@ public final class SecuritySettings {
           0,
           0,
           "The time after which a SASL client must authenticate again. With 0, only the sessions of OAUTHBEARER expire, with their tokens.");
+
   static final Setting<Duration> FAILURE_DELAY =
       Setting.ofMillis(
           "connection.failed.authentication.delay.ms",
