@@ -103,7 +103,7 @@ The second run, of 6c4522a3, had [the slow-broker rule's budget](starved-machine
 | Its new leaderships are writable | 1,310 | 3,453 | 3,943 |
 | Its ELR members are released, on 140 of 267 brokers | 3,185 | 3,534 | 4,026 |
 
-65,000 partitions had missed the [single entry](broker-failover.md), because an echo was late. The controller waited 25 ms for echoes, however many brokers had failed, and a nonce could expire during that wait.
+65,000 partitions had missed the [single entry](first-failover.md), because an echo was late. The controller waited 25 ms for echoes, however many brokers had failed, and a nonce could expire during that wait.
 Their releases then shared the controller's loop with 220,000 confirmations and 104,000 shrinks, on a machine with 25% steal, in 13 entries.
 
 | Option | Outcome |
