@@ -19,6 +19,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -92,7 +93,9 @@ public final class SeaweedServer implements AutoCloseable {
     client =
         S3Client.builder()
             .endpointOverride(endpoint)
-            .forcePathStyle(true)
+            // The server has rejected an upload with the default chunked checksum, which brokers do not use.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .serviceConfiguration(options -> options.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
             .region(Region.US_EAST_1)
             .defaultsMode(DefaultsMode.STANDARD)
             .credentialsProvider(
