@@ -15,11 +15,11 @@ import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -93,9 +93,11 @@ public final class SeaweedServer implements AutoCloseable {
     client =
         S3Client.builder()
             .endpointOverride(endpoint)
-            // The server has rejected an upload with the default chunked checksum, which brokers do not use.
+            // The server has rejected an upload with the default chunked checksum, which brokers do
+            // not use.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .serviceConfiguration(options -> options.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
+            .serviceConfiguration(
+                options -> options.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
             .region(Region.US_EAST_1)
             .defaultsMode(DefaultsMode.STANDARD)
             .credentialsProvider(

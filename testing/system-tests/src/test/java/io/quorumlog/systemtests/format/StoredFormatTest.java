@@ -83,7 +83,10 @@ class StoredFormatTest {
             .containsEntry(FormatSample.TIERED, null);
       }
 
+      // A process that has claimed the empty bucket would ignore the addresses of other claims.
+      cluster.getProcesses().killNodes(cluster.getDirectory().readManifest().nodes());
       store.uploadObjects(cluster.getDirectory().path().resolve(FormatSample.BUCKET_DIRECTORY));
+      cluster.startStoppedNodes();
 
       assertThat(store.listKeys()).anyMatch(key -> key.endsWith(".deleted"));
       assertThat(readValues(cluster, FormatSample.TIERED.topic()))
