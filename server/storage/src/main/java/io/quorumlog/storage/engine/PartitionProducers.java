@@ -42,6 +42,9 @@ final class PartitionProducers {
   /** Whether the files may hold a producer of this log of which memory has no batch. */
   private boolean hasEvictedProducers;
 
+  /** Whether a batch was checked since the last pass that evicted from followed logs. */
+  private boolean hasCheckedSequence;
+
   /** Counts evictions and resets, after which a running lookup may lack what memory has lost. */
   private int removalCount;
 
@@ -72,6 +75,7 @@ final class PartitionProducers {
       int baseSequence,
       int lastSequence,
       Set<Long> differentBatchOffsets) {
+    hasCheckedSequence = true;
     SequenceCheck result =
         state.producers.checkHistory(
             producerId, producerEpoch, baseSequence, lastSequence, differentBatchOffsets);
@@ -214,6 +218,11 @@ final class PartitionProducers {
         state.producers.removeOlderBatches(endOffset);
         handleRemoval();
         yield state.producers.getProducerCount();
+      }
+      case FOLLOWED_LOGS -> {
+        boolean isFollowed = !hasCheckedSequence;
+        hasCheckedSequence = false;
+        yield isFollowed ? removeProducers(Long.MAX_VALUE, endOffset) : 0;
       }
       case ALL_PRODUCERS -> removeProducers(Long.MAX_VALUE, endOffset);
     };

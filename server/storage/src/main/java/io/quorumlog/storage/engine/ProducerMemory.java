@@ -9,6 +9,8 @@ final class ProducerMemory {
     IDLE_PRODUCERS,
     /** All but a producer's newest batch. Only a retry then needs a disk read. */
     OLDER_BATCHES,
+    /** All producers of the logs that check no sequences, as followers do not. */
+    FOLLOWED_LOGS,
     ALL_PRODUCERS
   }
 
@@ -61,7 +63,8 @@ final class ProducerMemory {
     pass =
         switch (needsEviction() ? pass : EvictionPass.ALL_PRODUCERS) {
           case IDLE_PRODUCERS -> EvictionPass.OLDER_BATCHES;
-          case OLDER_BATCHES -> EvictionPass.ALL_PRODUCERS;
+          case OLDER_BATCHES -> EvictionPass.FOLLOWED_LOGS;
+          case FOLLOWED_LOGS -> EvictionPass.ALL_PRODUCERS;
           case ALL_PRODUCERS -> EvictionPass.IDLE_PRODUCERS;
         };
     return pass != EvictionPass.IDLE_PRODUCERS;

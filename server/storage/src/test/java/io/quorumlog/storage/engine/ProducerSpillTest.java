@@ -125,6 +125,28 @@ class ProducerSpillTest {
   }
 
   @Test
+  void evictsProducersOfFollowedLogsFirst() {
+    int ledPartitionCount = 3;
+    for (long producerId = 1; producerId <= 200; producerId++) {
+      harness.simulator.waitUntil("appends are accepted", harness.store::isAcceptingAppends);
+      for (int partitionIndex = 0; partitionIndex < PARTITION_COUNT; partitionIndex++) {
+        if (partitionIndex < ledPartitionCount) {
+          assertThat(checkSequence(partitionIndex, producerId, 0)).isEqualTo(ACCEPTED);
+        }
+        appendBatch(partitionIndex, producerId, 0);
+      }
+      harness.syncStore();
+    }
+
+    for (int partitionIndex = 0; partitionIndex < ledPartitionCount; partitionIndex++) {
+      assertThat(checkSequence(partitionIndex, 1, 1)).isEqualTo(ACCEPTED);
+    }
+    assertThat(harness.simulator.getEventCount("storage.producer_lookup")).isZero();
+    assertRetriesAreDuplicates();
+    assertThat(harness.simulator.getEventCount("storage.producer_lookup")).isPositive();
+  }
+
+  @Test
   void forgetsSpilledProducersOfResetAndDeletedLogs() {
     appendBatch(0, 1, 0);
     appendBatch(1, 1, 0);
