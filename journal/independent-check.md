@@ -3,6 +3,46 @@
 A model-written check of the documented promises, by a model that wrote none of the code under test. Its harness is `testing/independent-check`
 ([how to run it](../docs/development/testing.md#the-independent-check)). The latest check comes first.
 
+## The check of shared clusters and bucket ownership in 0.8.0 (2027-01-10, model-run)
+
+No acknowledged record was lost, duplicated or changed. [Two defects of OAuth logins](bugs/jwks-outage-stops-valid-tokens.md) were fixed, and the manual gained five limits that it had omitted.
+The nodes were real processes on four busy cores, with SeaweedFS and a mock of a token issuer, so no time here is a measurement. The scripts were temporary, and are not in the repository.
+
+### Promises, at `75842ecd`
+
+| Promise | Cases | Result |
+|---|---|---|
+| Only a signed, current token of the issuer and audience is accepted | 22 valid and invalid tokens | Holds |
+| Previous keys stay valid while the JWKS URL fails | Status 500, no response, 16 bytes per second; a rotation during an outage | **Broken by the slow response.** The rotation gave an authentication error. Both are fixed |
+| Keys are fetched once they are an hour old | One failed fetch, with an interval of 8 s | A failure also starts the interval again, so a removed key stays valid for it. Now documented |
+| Failed authentications are logged | Five tokens with an unknown key, and a healthy issuer | Four only closed the connection, and counted `security.jwks_unavailable`. That lets a client survive a rotation. Now documented |
+| Each change has one audit line, without secrets | Kafka's tools, librdkafka and `balancer`; 9,000 ACLs in one request; a client id that imitates a line; no quorum | Holds. `delete_offsets` names the group, but not the topics. The manual now says that the log level applies, which was not tested |
+| `delete.topic.enable=false` | A super user, with Java, librdkafka and version 1 of the API | Holds |
+| `request_percentage` and `controller_mutation_rate` | Single, pipelined and reconnecting clients; automatic creation | **A client that reconnects escapes:** 1,185 requests per second instead of 4. So do mutations with an old API version. Now documented |
+| Connection rates | 30 connecting threads at a rate of 10; kcat and a broker's restart at a rate of 1 | Holds: 60 connections in 5 s, and waits of at most 1 s |
+| HTTP passwords and TLS | 13 paths; a rotated, empty and short password; three invalid configurations; a rolling restart that enables both | Holds. Eight stalled handshakes delayed `/health/live` by 5 s, and with 40 it failed. Now documented |
+| Level 7 | An upgrade from 0.7.0, a mixed cluster, a rollback, and the raise, with TLS and a tiered topic | The new quotas are refused by name. OAuth, the audit log and the HTTP keys work. The first claim follows the raise |
+| Only the owner changes a bucket | A copy at other addresses starts first, deletes a topic and fails over; it takes over, and the former owner returns; a restore in place; controller crashes while the store is paused. At `3613ef63`: a snapshot of running nodes with DeleteRecords, and a copy under another prefix | Holds. Each cluster read exactly its own records of the checked topic |
+
+The bucket's cases ran with a task interval of 1 s, so "uploads resume within a minute" was not tested. `cluster start` stops a copy of running nodes again after its timeout, since they do not serve before `confirm-stopped`. The check used `start-node`.
+
+### Under load
+
+Sessions lasted 4 s. Java 4.4 (OAuth) and 3.9.1, librdkafka 2.14, KafkaJS and Sarama produced, four groups read, and a transactional Java loop copied the topic. One client created topics throughout.
+After a period of tight quotas, nine nodes were killed or paused in turn, while the JWKS server failed, hung and rotated its key.
+
+| Commit | Seed | Acknowledged records | Lost, duplicated or changed | Transactional copy | Created topics with exactly one audit line |
+|---|---|---|---|---|---|
+| `75842ecd` | 1 | 23,609 | None | Not judged: at 18,375 of 22,723 records when the script ended, none twice | 461 of 461 |
+| `3613ef63` | 2 | 24,106 | None | Exact | 475 of 475 |
+
+Every group read every record. The loop was restarted once in seed 1, after its 12 s token had expired during its start. In seed 2 it was restarted after an old producer epoch and after an unknown member id. The quotas and the
+JWKS outage probably exceeded its timeouts, which was not traced. In seed 1 the KafkaJS producer exited, because it takes a broker's crash during a SCRAM exchange for a wrong password.
+
+Run alone, only Sarama 1.22.1 let sessions expire: it reconnects instead of authenticating again. KafkaJS authenticates before each request if a session lasts less than 10 s.
+
+**Not exercised:** a JWKS over HTTPS or behind a hanging DNS server, librdkafka with OAuth, the audit result `unknown`, a stalled log output, certificate renewal on the HTTP port, `recover-metadata` with claims, and a copy with its original's addresses.
+
 ## The check of the data-loss fixes in 0.7.0 (2027-01-10, model-run)
 
 One wrong result was found: [after `recover`, a later commit made an aborted transaction readable](bugs/later-commit-includes-aborted-transaction.md). It is fixed for `transaction.version=2`, and open for the original protocol.
