@@ -70,3 +70,4 @@ The first run had a longer warm-up, and so half a core less of compilation. The 
 
 **Taken: G1, with `MinHeapFreeRatio=80`.** A fixed initial size would raise the limit of a small broker, and a percentage of the memory would give each broker of a large machine gigabytes.
 With the ratio, the first marking cycle grows the heap to five times its use, within the old limit, and the young generation may take a third of it. An idle broker never marks, and stays small.
+The young generation later [got a minimum](small-record-cost.md#the-young-generation).
