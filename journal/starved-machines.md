@@ -8,10 +8,10 @@ and 15,182 partitions without a third replica when a rack failed. Times are in m
 It compared a broker with the median, and stopped only above a third of the brokers *at one instant*. A fifth of the machines, slow in turn, passed both tests for ever.
 `StarvedFleetTest` reproduces that (simulated). Avoiding a machine costs redundancy and the CPU time of others, so the rule now has four limits.
 
-| Limit | Design | Rejected, without building it |
+| Limit | Design | Rejected |
 |---|---|---|
 | It is for outliers | It counts the machines that were outliers in the last 5 minutes. Above one in 50 it adds none, and above twice that it releases all | A count of brokers: one machine has six. One threshold: a second's slowness elsewhere would end the avoidance of a broken disk |
-| It yields to failures | Fenced and exceeding brokers together may be a third | Counting fenced machines against the budget: a large fleet always has a few |
+| It yields to failures | It releases all while a quarter of the brokers are fenced | Counting fenced machines against the budget: a large fleet always has a few. A first version allowed a third for fenced and slow brokers together, which ended the rule in a cluster of five with one down |
 | The spare stays usable | When a slow replica falls 1 s or a window behind, high watermarks wait for it, for at most 10 s, without a metadata change | Readmitting it to the ISRs, which is churn. Moving only leaderships, which removes no wait |
 | A broker can recover | Evidence accumulates, and a repetition lengthens the onset instead of the exclusion ([bug](bugs/slow-broker-never-recovered.md)) | |
 
@@ -86,7 +86,24 @@ Catch-up was left alone. Its minimum window only grows during a copy, but no mea
 
 What stands in the way is the compilers' core per machine for over a minute, on machines that have a quarter of four cores to spare.
 
+## With all changes
+
+One run of f900aad8 on those machines passed, with [a lower CPU cost](../docs/performance.md#full-size) too, so no gain below belongs to one change.
+
+| | Result |
+|---|---|
+| Live brokers fenced | None. The frozen one was fenced when 445 overdue |
+| Slow brokers | 14, on three machines in turn, for 13 to 58 s, and none twice. Two machines had 60% steal, and latencies of only 13 to 37 |
+| Stall in the rack's loss | 952, 2,119, 3,047 |
+| Stall at its return | 1,134, 1,643, 1,838 |
+| Full ISRs | 39,283, 45,316, 46,894 |
+
+One machine was slow when the rack failed, so 9,000 partitions lacked a replica. All were writable after 1,553, against 12,776 in the failed run, but the longest stall was in their cells. **So the rule still costs some availability:** 3 s there, against a target of 2.
+
 ## Noise
 
 The run of `bin/bench-noisy` that [printed nothing in 215 s](jit-warmup.md) most likely was too short: the command prints its result at the end. On four contended cores, 17 nodes with 50 ms syncs took 43 s to start, and the measured step
 began more than two minutes after the command. That run, `standard` at 3,000 records/s with the code of 240c7187, had no election, fencing or leader change in 10 minutes.
+Neither had a run of 30 minutes at 567c949a on the same cores, which acknowledged 5.5 million records with a stock p50 of 112 and a p99 of 320.
+
+    bin/bench-noisy -w standard --rate 3000 --duration 1800 --with leanShare=0.9,producers=2,leanGroupsPerFetcher=12,topicConfig.retention.ms=60000

@@ -53,7 +53,7 @@ final class SlowMachineBudget {
     brokers.forEach(broker -> brokerCountsByHost.merge(getHost(broker), 1, Integer::sum));
     Set<String> machines = new HashSet<>();
     Set<String> suspectedMachines = new HashSet<>();
-    int impairedCount = 0;
+    int fencedCount = 0;
     for (BrokerRegistration broker : brokers) {
       // A host with more than a third of the brokers cannot be avoided as a whole.
       String machine =
@@ -66,10 +66,8 @@ final class SlowMachineBudget {
       }
       if (exceedingIds.contains(broker.brokerId())) {
         suspectedMachines.add(machine);
-        impairedCount++;
-      } else if (broker.state() == BrokerRegistration.State.FENCED) {
-        impairedCount++;
       }
+      fencedCount += broker.state() == BrokerRegistration.State.FENCED ? 1 : 0;
     }
     lastOutlierNanosByMachine.values().removeIf(nanos -> nowNanos - nanos > MEMORY_NANOS);
     suspectedMachines.addAll(lastOutlierNanosByMachine.keySet());
@@ -84,7 +82,9 @@ final class SlowMachineBudget {
           maxSlowCount,
           lastOutlierNanosByMachine.keySet());
     }
-    if (lastOutlierNanosByMachine.size() > 2 * maxSlowCount || 3 * impairedCount > brokers.size()) {
+    if (lastOutlierNanosByMachine.size() > 2 * maxSlowCount
+        || 3 * exceedingIds.size() > brokers.size() - fencedCount
+        || 4 * fencedCount >= brokers.size()) {
       return Verdict.RELEASE_SLOW_BROKERS;
     }
     return suspectedMachines.size() > maxSlowCount
