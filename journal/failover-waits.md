@@ -22,6 +22,9 @@ the persist timer fires after about 210, and that segment is data, so it counts 
 Limits of 28,000 and 21,000 left 11 and 5 of those waits, and cost as much. Each was a single wait: no socket test reached the lasting state. The returns are too few to show a gain, so the fix rests on the observed state, which needs a segment of about half the buffer.
 The CPU cost is mostly BBR's, this kernel's default: with Reno it was a third as large.
 
+**The limit may cost a tenth of the bulk rate on a loopback.** Without and with it, `bench bulk` reached 1,219 and 1,128 MB/s, and 499 and 581, on a contended host, and one consumer's replay 1,521 and 1,358. Four pairs on 8 cores of a busy machine gave
+927 and 689, 795 and 834, 616 and 492, and 618 and 387. It stays, because networks up to jumbo frames are unaffected, and the stall was 2 s. Writing large responses in small packets with `MSG_EOR` might avoid both costs. Netty has no such call, and it was not built.
+
 ## Two bootstrap connections
 
 **Problem.** A traced kafka-clients 4.4 recorded each request, response, connection and metadata update. In its first crashes, producers and consumers still lost a bootstrap connection together with their data connection, and so
