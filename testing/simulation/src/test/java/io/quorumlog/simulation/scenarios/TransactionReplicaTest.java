@@ -2,10 +2,13 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.ProducerIdentity;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.CommittedReader;
+import io.quorumlog.simulation.client.OffsetRequests;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
 import io.quorumlog.simulation.client.TransactionRequests;
@@ -16,9 +19,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
@@ -236,6 +241,65 @@ class TransactionReplicaTest {
         .isEqualTo(List.of("first", "before", "after").subList(0, writesAgain ? 3 : 2));
   }
 
+  @Test
+  @ExpectedToFail("nothing ends a pending offset whose marker an election has lost")
+  void groupReadsStableOffsetAfterElectionHasLostAbortMarker() {
+    Producer producer = loseAbortMarkerOfOffset();
+
+    var successor = new Producer(producer.requests.transactionalId());
+
+    assertThat(successor.readStableOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void offsetResetReplacesPendingOffsetWhoseMarkerAnElectionHasLost() {
+    Producer producer = loseAbortMarkerOfOffset();
+
+    this.<Long>repeatUntilSuccess(
+        callback ->
+            new OffsetRequests(client, 3).commitOffset("group", scenario.partition, 0, callback));
+
+    assertThat(producer.readStableOffset()).isZero();
+  }
+
+  /** Elects broker 3, which has an aborted transaction's offset but not its marker. */
+  private Producer loseAbortMarkerOfOffset() {
+    var producer = new Producer("b");
+    assertThat(getOffsetsPartition("b")).isNotEqualTo(getOffsetsPartition("group"));
+    moveOffsetsPartition("b", List.of(4, 5));
+    moveOffsetsPartition("group", List.of(1, 2, 3));
+    producer.sendOffset();
+    var recovery = new RecoveryScenario(scenario);
+    recovery.crashAndForget(3);
+    producer.endTransaction(false);
+    assertThat(producer.readStableOffset()).isEqualTo(-1);
+    scenario.runForMillis(5000);
+    List.of(1, 2).forEach(scenario::crashAndFence);
+    scenario.startBrokers(3);
+    scenario.runForMillis(5000);
+    List.of(1, 2).forEach(recovery::confirmStoppedAndUnregister);
+    scenario.electUncleanLeaders();
+    moveOffsetsPartition("group", List.of(3, 4));
+    assertThat(scenario.cluster.getCoordinatorId("group")).isEqualTo(3);
+    return producer;
+  }
+
+  private TopicPartition getOffsetsPartition(String key) {
+    TopicImage topic =
+        Objects.requireNonNull(scenario.cluster.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME));
+    return new TopicPartition(
+        TopicImage.OFFSETS_TOPIC_NAME,
+        GroupRouter.computePartitionIndex(key, topic.getPartitionCount()));
+  }
+
+  private void moveOffsetsPartition(String key, List<Integer> brokerIds) {
+    this.<AlterPartitionReassignmentsResponseData>repeatUntilSuccess(
+        callback ->
+            new AdminRequests(client, 4)
+                .reassignPartition(getOffsetsPartition(key), brokerIds, callback));
+    scenario.runForMillis(3000);
+  }
+
   private void commitLostTransaction(Producer producer) {
     producer.writeValue("lost");
     electBroker3Uncleanly();
@@ -399,6 +463,21 @@ class TransactionReplicaTest {
 
     /** Runs a transaction that has only an offset, and so leaves no marker in the partition. */
     void commitTransactionElsewhere() {
+      sendOffset();
+      endTransaction(true);
+    }
+
+    long readStableOffset() {
+      return repeatUntilSuccess(
+          callback ->
+              requests.readStableOffset(
+                  scenario.cluster.getCoordinatorId("group"),
+                  "group",
+                  scenario.partition,
+                  callback));
+    }
+
+    void sendOffset() {
       if (!requests.usesVersion2()) {
         TransactionReplicaTest.this.<Boolean>repeatUntilSuccess(
             callback -> requests.addGroup(getCoordinatorId(), identity, "group", callback));
@@ -412,7 +491,6 @@ class TransactionReplicaTest {
                   scenario.partition,
                   1,
                   callback));
-      endTransaction(true);
     }
 
     void writeValue(String value) {
