@@ -3,6 +3,63 @@
 A model-written check of the documented promises, by a model that wrote none of the code under test. Its harness is `testing/independent-check`
 ([how to run it](../docs/development/testing.md#the-independent-check)). The latest check comes first.
 
+## The check of transactions, slow brokers and storage in 0.8.0 (2027-01-10, model-run)
+
+No acknowledged record was lost or duplicated outside `recover`. One new outage was found, and is open: [after `recover`, a pending offset can block its group](bugs/pending-offset-without-marker.md).
+All processes shared four busy cores with a simulator sweep, and the data was on tmpfs, so no time here is a measurement. The scripts were temporary, and are not in the repository.
+
+### Transactions
+
+| Promise | Check | Result |
+|---|---|---|
+| Records take effect together and once; no aborted one is read; a fenced member sends no offsets | Random faults, below | Held |
+| A later commit includes no aborted transaction after `recover` | 48 librdkafka producers at `f900aad8`: plain and compacted topics, four histories, six endings. The elected replica had been rebuilt while the transactions were open | Held for 46. The other two are the documented case of an id's first transaction |
+| A transaction that is open and complete survives `recover` | Eight of those | Held, with their offsets |
+| No aborted offset takes effect | The other 40 | **Their groups could not read that offset at all** |
+| The producer's next batch aborts a hanging transaction | The same run | A restarted producer's batch got `INVALID_TXN_STATE` instead, and its next marker ended the transaction. The manual now says so |
+
+After `recover`, the 16 producers whose acknowledged batches it had lost got the fatal `OUT_OF_ORDER_SEQUENCE_NUMBER` in their next transaction.
+
+The previous check's fatal `INVALID_TXN_STATE` was staged: librdkafka 2.14 sends AddPartitionsToTxn into a cut link, its records time out, and it aborts. Kafka 4.4.0 gives the same error.
+That the earlier run had this cause is inferred.
+
+In the random runs, Java 4.4, Java 3.9.1 and librdkafka wrote transactions of small and 60 kB records to plain, compacted and expiring topics, and two Java members copied one topic exactly once.
+Two librdkafka consumers read live, one with `client.rack`. Two partitions moved before each fault, and usually one broker was throttled by pauses or a rate limit.
+The faults were kills of one, two or all nodes, an emptied disk, cuts, and pauses of a broker or a client. The copy had to be a prefix of its source, and was at most 14 records short.
+
+| Commit | Faults | Committed, aborted and unknown transactions | Live reads | Violations |
+|---|---|---|---|---|
+| `f900aad8` | 16 | 627, 348, 0 | 15,048 | None |
+| `f900aad8` | 10 | 219, 138, 4 | 5,256 | None |
+| `7608f427` | 19 | 706, 365, 1 | 16,944 | None |
+
+### Slow brokers, at `e91f5c65`
+
+Five brokers took small probes and 2 MB/s of bulk records. All 29,698 acknowledged probes were at their offsets.
+
+| Promise | Result |
+|---|---|
+| A slow broker loses its leaderships and ISRs in 2 to 3 s | 1.9 s with pauses of 230 ms, and 2.4 s with too little bandwidth. **Pauses of 120 ms, for 83% of the time, were not detected in 30 s**: a pause counts only beyond 125 ms. The manual now gives the limit |
+| It rejoins at once if another member fails | After 0.2 s where the ISR needed it |
+| It recovers after 5 s | After 5.4 and 5.5 s. Its leaderships returned 2 to 3 s later |
+| One without enough throughput delays writes for up to 10 s | 10.0 and 10.8 s, while it was in no ISR |
+| A frozen broker with earlier pauses is fenced within about a second | 1.1 s. One partition's writes stalled for 2.1 s |
+| A returning broker that is behind stalls no writes | It joined its ISRs over 30 s, and the longest stall was 1.3 s |
+
+The rule ends easily in a small cluster. One crash beside one slow broker of five exceeds a third, which released the slow one and counts as its recovery.
+After that and a real recovery, it was not avoided again in 28 s of pauses, during which a second broker was throttled for 8 s. That agrees with the manual.
+
+### Storage, at `7608f427`
+
+An idempotent librdkafka producer wrote 3.0 GB in 10,134 records of 16 bytes to 4 MiB, through 11 moves and faults: kills of one or all brokers, cut links and rate limits. A live consumer read each once, in order and with its checksum.
+Another reread the backlog every 8 s, and got 24,345 correct records. It skipped offsets 21 times, presumably where retention overtook it, which was not verified.
+
+### Simulated
+
+No seed failed: 100 from 8100000 at `e91f5c65`, 360 from 8101000 at `f900aad8`, and 180 from 8102000 at `7608f427`.
+
+**Not exercised:** steal time, the budgets of more than five machines, the loss of a rack, added network latency, power losses, Java clients across `recover`, and clients other than Java and librdkafka.
+
 ## The check of shared clusters and bucket ownership in 0.8.0 (2027-01-10, model-run)
 
 No acknowledged record was lost, duplicated or changed. [Two defects of OAuth logins](bugs/jwks-outage-stops-valid-tokens.md) were fixed, and the manual gained five limits that it had omitted.
