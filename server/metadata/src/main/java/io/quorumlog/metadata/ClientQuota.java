@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 import java.math.BigDecimal;
@@ -39,6 +40,10 @@ public record ClientQuota(Key key, long bytesPerSecond) {
     Kind(String configName, int decimalCount) {
       this.configName = configName;
       this.decimalCount = decimalCount;
+    }
+
+    public int getMinFeatureLevel() {
+      return this == PRODUCE || this == FETCH ? 0 : FeatureLevels.RATE_QUOTAS;
     }
 
     /** Returns the key in Kafka's API. */

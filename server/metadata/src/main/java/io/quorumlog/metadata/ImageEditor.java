@@ -114,9 +114,13 @@ final class ImageEditor {
           completedRequests = completedRequests.addRequest(request);
       case MetadataRecord.SetControllerEndpoints(List<Endpoint> endpoints) ->
           controllerEndpoints = endpoints;
-      case MetadataRecord.StartControllerTerm(UUID termId) ->
-          controllerTerms =
-              controllerTerms.addTerm(new ControllerTerms.Term(termId, previous.getEndOffset()));
+      case MetadataRecord.StartControllerTerm(UUID termId) -> {
+        if (features.level() < FeatureLevels.CONTROLLER_TERMS) {
+          throw createViolation("starts a controller term at level " + features.level());
+        }
+        controllerTerms =
+            controllerTerms.addTerm(new ControllerTerms.Term(termId, previous.getEndOffset()));
+      }
       case MetadataRecord.SkipEpochs skip -> {
         minLeaderEpoch = Math.max(minLeaderEpoch, skip.minLeaderEpoch());
         lastBrokerEpoch = Math.max(lastBrokerEpoch, skip.lastBrokerEpoch());
@@ -134,8 +138,16 @@ final class ImageEditor {
         }
         features = new FeatureImage(level, features.rangesByBrokerId());
       }
-      case MetadataRecord.ChangeSecurity(List<SecurityChange> changes) ->
-          security = changes.isEmpty() ? security : security.applyChanges(changes);
+      case MetadataRecord.ChangeSecurity(List<SecurityChange> changes) -> {
+        for (SecurityChange change : changes) {
+          if (change instanceof SecurityChange.SetQuota(ClientQuota quota)
+              && features.level() < quota.key().kind().getMinFeatureLevel()) {
+            throw createViolation(
+                "sets a quota of %s at level %d".formatted(quota.key().kind(), features.level()));
+          }
+        }
+        security = changes.isEmpty() ? security : security.applyChanges(changes);
+      }
       case ChangeBroker change -> changeBroker(change);
       case MetadataRecord.SetRecoveryStates(List<RecoveryState> states) ->
           recoveryStates = recoveryStates.replaceStates(states);

@@ -2,6 +2,7 @@ package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.FreePorts;
@@ -25,10 +26,14 @@ class ClusterMembershipTest {
   void refusesUnknownFeatureLevelAndReplacesEveryController() throws Exception {
     runCluster("start --controllers 1 --brokers 1 --base-port " + basePort).getSuccessfulOutput();
     runTool("TopicCommand", "--create --topic parcels").getSuccessfulOutput();
-    Commands.Result refusal = runTool("FeatureCommand", "upgrade --feature quorumlog.version=8");
+    Commands.Result refusal =
+        runTool(
+            "FeatureCommand", "upgrade --feature quorumlog.version=" + (FeatureLevels.LATEST + 1));
     assertThat(refusal.exitStatus()).isNotZero();
     assertThat(refusal.output())
-        .contains("controller 9001 supports 6 to 7; broker 1 supports 6 to 7");
+        .contains(
+            "controller 9001 supports 6 to %d; broker 1 supports 6 to %d"
+                .formatted(FeatureLevels.LATEST, FeatureLevels.LATEST));
 
     runCluster("add-node --role controller --id 9002").getSuccessfulOutput();
     runCluster("remove-node 9001").getSuccessfulOutput();
@@ -44,7 +49,7 @@ class ClusterMembershipTest {
     runCluster("remove-node 2").getSuccessfulOutput();
     runTool("TopicCommand", "--delete --topic parcels").getSuccessfulOutput();
     assertThat(runTool("FeatureCommand", "describe").getSuccessfulOutput())
-        .containsPattern("quorumlog.version.*FinalizedVersionLevel: 7");
+        .containsPattern("quorumlog.version.*FinalizedVersionLevel: " + FeatureLevels.LATEST);
   }
 
   private ClusterDirectory getDirectory() {

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.admin;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.metadata.ClientQuota;
 import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.ClientQuota.Match;
@@ -208,10 +207,10 @@ final class ClientQuotaHandler {
           "The quotas of this entity are %s, not %s.".formatted(names, configName));
     }
     Kind kind = kinds.get(names.indexOf(configName));
-    if (kind != Kind.PRODUCE && kind != Kind.FETCH && featureLevel < FeatureLevels.RATE_QUOTAS) {
+    if (featureLevel < kind.getMinFeatureLevel()) {
       throw Errors.INVALID_REQUEST.exception(
           "%s needs feature level %d, and the cluster is at level %d."
-              .formatted(configName, FeatureLevels.RATE_QUOTAS, featureLevel));
+              .formatted(configName, kind.getMinFeatureLevel(), featureLevel));
     }
     return kind;
   }

@@ -176,9 +176,12 @@ final class PacedIoHandler implements IoHandler {
       if (pacedRegistration == null || requestedOps == null) {
         return mainRegistration.submit(ops);
       }
+      // For NONE, Netty removes the socket from the set, and then fails to modify it. The kernel
+      // reports EPOLLERR whether or not it is requested.
       pacedRegistration.submit(
-          requestedOps.contains(EpollIoOps.EPOLLIN) ? EpollIoOps.EPOLLIN : EpollIoOps.NONE);
-      return mainRegistration.submit(requestedOps.without(EpollIoOps.EPOLLIN));
+          requestedOps.contains(EpollIoOps.EPOLLIN) ? EpollIoOps.EPOLLIN : EpollIoOps.EPOLLERR);
+      return mainRegistration.submit(
+          requestedOps.without(EpollIoOps.EPOLLIN).with(EpollIoOps.EPOLLERR));
     }
 
     @Override

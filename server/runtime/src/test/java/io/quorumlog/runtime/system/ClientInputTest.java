@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -19,6 +21,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -142,6 +145,51 @@ class ClientInputTest {
     socket.close();
 
     assertThat(takeEvents(1)).containsExactly("frame");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void resumesPacedInputAfterBackpressure() throws Exception {
+    var handler = new CompletableFuture<PacedIoHandler>();
+    var group =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            executor -> {
+              handler.complete(
+                  new PacedIoHandler(() -> EpollIoHandler.newFactory().newHandler(executor)));
+              return handler.join();
+            });
+    try {
+      Channel channel =
+          new Bootstrap()
+              .group(group)
+              .channel(EpollSocketChannel.class)
+              .handler(
+                  new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                      events.add("exception: " + cause);
+                    }
+                  })
+              .connect(endpoint.host(), endpoint.port())
+              .sync()
+              .channel();
+
+      group
+          .submit(
+              () -> {
+                handler.join().setSchedule(() -> 1);
+                Objects.requireNonNull(handler.join().findRegistration(channel)).setPaced(true);
+                channel.config().setAutoRead(false);
+                channel.config().setAutoRead(true);
+                events.add("resumed");
+              })
+          .sync();
+
+      assertThat(events).containsExactly("resumed");
+    } finally {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
   }
 
   @Test

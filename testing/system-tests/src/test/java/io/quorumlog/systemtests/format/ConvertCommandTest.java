@@ -3,6 +3,7 @@ package io.quorumlog.systemtests.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.raft.log.StoredMetadataLog;
@@ -57,7 +58,11 @@ class ConvertCommandTest {
           .assertFailsWith("unregistered and replaced brokers", "--confirm-stopped");
 
       assertStartFails(
-          cluster, "controller", 9001, "quorumlog.version=5", "supports levels 6 to 7");
+          cluster,
+          "controller",
+          9001,
+          "quorumlog.version=5",
+          "supports levels 6 to " + FeatureLevels.LATEST);
     }
   }
 
