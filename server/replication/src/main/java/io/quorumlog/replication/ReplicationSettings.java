@@ -38,7 +38,7 @@ public final class ReplicationSettings {
           8 << 20,
           1,
           1 << 30,
-          "The unacknowledged bytes at which a leader stops sending to one peer. That limit grows to what the peer acknowledges in 40 ms, up to four times this size. Catch-up traffic has its own window, from 1/32 of this size to twice it.");
+          "The unacknowledged bytes at which a leader stops sending to one peer. Catch-up traffic has its own window, from 1/32 of this size to twice it.");
   public static final Setting<Integer> CHUNK_BYTES =
       Setting.ofInt(
           "replica.chunk.bytes",

@@ -22,7 +22,6 @@ public final class PushStream {
 
   private final ReplicationEnvironment environment;
   private final PeerLink link;
-  private final LiveWindow window;
   private final LongObjectHashMap<SendSession> sessionsById = new LongObjectHashMap<>();
   private final ArrayDeque<SendSession> readySessions = new ArrayDeque<>();
   private final ArrayDeque<SentFrame> unackedFrames = new ArrayDeque<>();
@@ -44,7 +43,6 @@ public final class PushStream {
   PushStream(ReplicationEnvironment environment, PeerLink link) {
     this.environment = environment;
     this.link = link;
-    this.window = new LiveWindow(environment.config().windowBytes());
   }
 
   /**
@@ -223,7 +221,6 @@ public final class PushStream {
       SentFrame frame = unackedFrames.remove();
       ackedSequence++;
       unackedBytes -= frame.sizeBytes;
-      window.recordAck(lastProgressNanos, frame.sizeBytes);
       link.getPeer().recordConfirmation(frame.confirmationNumber);
     }
     resumeSending();
@@ -262,8 +259,7 @@ public final class PushStream {
   }
 
   private boolean isWindowOpen() {
-    return (unackedBytes < environment.config().windowBytes()
-            || unackedBytes < window.computeSizeBytes(environment.clock().getNanos()))
+    return unackedBytes < environment.config().windowBytes()
         && unackedFrames.size() < AckQueue.MAX_FRAME_COUNT
         && link.isWritable();
   }
