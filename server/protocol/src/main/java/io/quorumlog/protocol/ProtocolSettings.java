@@ -71,7 +71,7 @@ public final class ProtocolSettings {
   public static final Setting<Integer> MAX_CLIENT_MEMORY_BYTES =
       Setting.ofInt(
           "connections.max.memory.bytes",
-          1 << 30,
+          256 << 20,
           1 << 17,
           Integer.MAX_VALUE,
           "The memory for all clients' requests and unsent responses, lowered to fit the JVM. Above half of it reads slow down, and above it the connections that have held the most for the longest are closed. One request may use half.");

@@ -56,7 +56,7 @@ public final class RequestSettings {
   public static final Setting<Integer> MAX_DISK_READ_BYTES =
       Setting.ofInt(
           "fetch.max.disk.read.bytes",
-          256 << 20,
+          128 << 20,
           1024,
           Integer.MAX_VALUE,
           "The memory for backlog that Fetch requests are reading, lowered to fit the JVM. A request takes a quarter of what is free, or waits for 1 MiB in arrival order.");
