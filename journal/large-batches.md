@@ -98,3 +98,56 @@ The bulk load on tmpfs at 75bcdf75, with `log.wal.bypass.bytes` at its default a
 
 Writing once raises the goodput under overload from about 650 to about 1,200 MB/s, and holds it. The first run with it reached the step of 2,300 and then the script's timeout of 70 s, as did all three runs of Kafka, so those have no figures.
 Commit 7eb20f38 divides a class among four files. It is unmeasured, lacks a level gate, and is not in the product.
+
+## Looking for the limit at 1.5 GB/s
+
+`bench bulk` is now the closed-loop generator. All figures are **single runs** of 4 to 12 s on four machines with 32 AMD EPYC cores, A to D. The hosts of C and D were contended: virtual CPUs waited for up to 570 s in a run of 80 s.
+A and B ran 0.7.0's data path unless a row says otherwise, with 16 requests in flight per broker. C and D ran f900aad8 with 24. Kafka had four fetchers, eight network threads and automatic socket buffers.
+
+### On tmpfs
+
+| Variant | Machine | MB/s | Brokers' CPU-s/GB |
+|---|---|---|---|
+| Before; Kafka | A | 1,473; 1,520 | 8.2; 12.6 |
+| Before | B | 1,451 | 8.5 |
+| Huge pages for `malloc` (not kept) | B | 1,475 | 8.2 |
+| That, and sockets read straight into the frame (kept) | B | 1,522 | 7.9 |
+| That with 40 requests in flight | B | 1,500 | 7.9 |
+| f900aad8, alternating with the next row | C | 800, 1,128, 1,450 | 10.7, 9.0, 8.6 |
+| Kafka, whose last run alone was undisturbed | C | 1,129, 1,449, 1,855 | 13.8, 12.6, 11.6 |
+| f900aad8; Kafka | D | 581; 650 | 14.0; 16.7 |
+| A growing link window; the fixed one | C, D | 1,450; 1,537, and 499; 765 | |
+| With the clients' segment limit of 16,000 bytes; without | C, D | 1,128; 1,219, and 581; 499 | |
+
+**Wrong guess: that the link's window was the limit.** More requests only raised the latency, no thread was saturated, and 8 MiB per round trip of 16 ms is the measured rate. Commit 0edf7fe6 lets the window grow to what
+the follower acknowledges in 40 ms. It lost both noisy comparisons and weakens the bound on a follower's memory, so "Remove the growing link window" reverts it.
+
+Huge pages for `malloc` (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:glibc.malloc.mmap_threshold=33554432`) gained little. On a virtual machine whose host had taken
+free pages back, faulting them in was 39% of the loop's time while the cache grew.
+
+**Twice Kafka's rate is missed.** At 7.9 CPU-s/GB, 3 GB/s would take 24 of the 32 virtual cores before the clients. Which stage stops at 1.5 GB/s is not proven. The candidates:
+
+| Stage | At 1.5 GB/s | Next step |
+|---|---|---|
+| The loop | 0.75 core: 36% batch checksums and 21% the copy into the cache | Verify batches on the sockets' threads |
+| The sync worker and its stripes | 1.2 cores, over a quarter of it spinning on the file's lock | 7eb20f38, still unmeasured. On a busy machine, four threads in C overwrote one file at 2,860 MB/s and four files at 6,290 |
+| Two link threads | 0.6 core each, 23% of it frame checksums | Derive a frame's checksum from those of its batches |
+
+### On the disk
+
+A C program used the same pattern: three files, four direct writes of 512 KiB at a time, and after each 8 MiB a sync and a synced page of another file. Three brokers share the device, so their limit is a third of its rate.
+
+| Machine | That pattern, MB/s | Without syncs | Quorumlog |
+|---|---|---|---|
+| A, 2 GB | 1,861 and 2,260; 2,102 overwriting; 1,863 after `fallocate`; 1,732 after `ftruncate` | 1,843 and 2,119 | 452, and 371 with retention |
+| B, 12 GB | 1,055 | 674, and 949 from huge pages, at random offsets | 541. In the next 80 s, with huge pages: 161, 148 with stripes of 2 MiB, and 233 with retention |
+| D, 1.5 s before and after | 1,390 and 1,659 | 2,825 from huge pages | 118 |
+
+So the write pattern is near the ideal one on A, and preallocation gains nothing there. The brokers reached 60 to 73% of it, against a target of 80%. B's rate fell to a third after about 35 GB, probably because its host throttled
+the device, which would also explain the earlier 168 MB/s. The device was not measured at that moment. Overlapping a group's writes with the previous group's syncs was not built.
+Kafka gave 19 MB/s on A and 43 on D, at 100 to 180 CPU-s/GB. That was not diagnosed, so neither counts.
+
+### One default producer
+
+Beside `quarter`, one stock producer got 38 MB/s into one partition on B, and 14 on D. Five batches of 16 KB are in flight, so the target of 50 needs a round trip of 1.6 ms instead of 2.1.
+A write waits for the follower's running sync and then for its own. Overlapping them would break the rule on which recovery depends, that a frame is synced before the next is written, and was not tried.
