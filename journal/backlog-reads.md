@@ -79,3 +79,40 @@ Only a file per partition can use that read-ahead.
 | A cache of file-aligned chunks for unsorted segments | Not built. It could regain the fourth row, but needs about 100 MB per consumer of 100 partitions, and reads 16 times too much when that is missing |
 
 So the replay has 0.52 to 0.78 of Kafka's rate and misses its target. The produce p99 beside it stays under 10 ms, where Kafka's rises to hundreds of milliseconds.
+
+## Where a replay waits
+
+These are single runs of 3 to 6 GB on [machines A to D](large-batches.md#looking-for-the-limit-at-15-gbs), of which C and D were contended. The client also timed its wait for a response's first byte, and the transfer.
+On A and B the last 512 MiB were still in the broker's cache, which `bench replay` now prevents.
+
+| MB/s | Machine | One consumer | Eight of one group (CPU-s/GB) | Eight groups | Their wait; transfer, s/GB |
+|---|---|---|---|---|---|
+| Before, two runs | A | 1,176, 1,359 | 1,791, 2,166 | 5,932, 6,554 | |
+| Kafka | A | 1,914 | 3,712 | 11,433 | |
+| Before | B | 1,361 | 2,186 (1.68) | 6,140 | 0.52; 0.60 |
+| Huge pages for `malloc` (not kept) | B | 1,361 | 2,465 (1.67) | 6,593 | 0.45; 0.60 |
+| That, and no index search per block (kept) | B | 1,447 | 2,248 (1.40) | 6,432 | 0.47; 0.61 |
+| That, `TCP_NOTSENT_LOWAT` of 8 MiB, and chunks of 1 MiB | B | 1,581 | 2,342 (1.30) | 7,093 | 0.48; 0.48 |
+| Kafka | B | 2,041 | 4,174 (0.47) | 11,462 | 0.04; 0.46 |
+| f900aad8, alternating with the next row | C | 765, 1,255, 1,202 | 1,147, 1,663, 1,579 | 1,806, 4,067, 5,654 | |
+| Kafka, whose last run alone was undisturbed | C | 1,271, 1,415, 2,047 | 3,433, 3,356, 4,009 | 7,708, 8,998, 11,649 | |
+| f900aad8 | D | 1,358 | 1,916 | 5,843 | 0.26; 0.71 |
+| That without the clients' segment limit | D | 1,521 | 1,134 | 6,146 | 0.21; 0.83 |
+| The previous row with the former 256 KiB of unsent bytes | D | 1,376 | 1,706 | 6,159 | 0.15; 0.93 |
+| Kafka | D | 2,040 | 3,496 | 11,031 | 0.04; 0.48 |
+
+The kernel may now hold a quarter of a large response. A higher limit gave one consumer about 10% in both comparisons. The segment limit may cost as much on a loopback, by one pair of runs.
+Batches from the WAL's cache are no longer copied for each consumer. That copy was 16% of the loop in a profile, and its gain was not timed.
+
+**Wrong guess: that eight groups were limited by their responses of 5 MB**, against Kafka's 46. Commit 1870444f raises two memory defaults, and is part of f900aad8. Responses grew to 22 MB and the wait halved,
+but the transfer slowed and the rate stayed, so 68d263d3 reverts it. The build without it and without the growing window was not measured.
+
+**The target is still missed.** Eight consumers are at the device's limit for scattered blocks, as a C program on B shows:
+
+| Direct reads, MB/s (CPU-s/GB) | Into scattered pages | Into huge pages |
+|---|---|---|
+| 68 KiB, 16 threads | 1,380 (0.52) | 2,360 (0.45) |
+| 68 KiB, 16 per `io_submit` on four threads | 1,389 (0.17) | 2,713 (0.12) |
+| 1 MiB, four threads | 1,907 (0.09) | 3,471 (0.04) |
+
+Kafka's rate needs both large reads and contiguous memory, and so a layout in which a partition's batches are adjacent. The other two loads pay for the copy into the socket, which `sendfile` avoids by not verifying the bytes.

@@ -120,7 +120,7 @@ A and B ran 0.7.0's data path unless a row says otherwise, with 16 requests in f
 | With the clients' segment limit of 16,000 bytes; without | C, D | 1,128; 1,219, and 581; 499 | |
 
 **Wrong guess: that the link's window was the limit.** More requests only raised the latency, no thread was saturated, and 8 MiB per round trip of 16 ms is the measured rate. Commit 0edf7fe6 lets the window grow to what
-the follower acknowledges in 40 ms. It lost both noisy comparisons and weakens the bound on a follower's memory, so "Remove the growing link window" reverts it.
+the follower acknowledges in 40 ms. It lost both noisy comparisons and weakens the bound on a follower's memory, so 1b704605 reverts it.
 
 Huge pages for `malloc` (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1:glibc.malloc.mmap_threshold=33554432`) gained little. On a virtual machine whose host had taken
 free pages back, faulting them in was 39% of the loop's time while the cache grew.
