@@ -44,12 +44,15 @@ Quiet, on tmpfs, which hides the device reads: eight clusters of six brokers ran
 | Now | 43.3, 39.5, 41.2 | 6.6, 6.3, 6.3 | 19, 17, 18 | 67, 43, 64 | 103, 81, 99 |
 | 0.7.0; now, with a week's retention | 42.9; 42.1 | 8.5; 8.3 | 18; 17 | 43; 40 | 68; 71 |
 
-So without a disk and without steal the gain is 7%, the produce tail is no better, and the end-to-end tail is worse. The changes pay where device requests and messages are expensive. At full size, with a quarter of the earlier steal,
+On that machine's disk, with a week's retention and six clusters of three brokers, the checkpoint thread took 7.1, 6.8 and 7.7 µs instead of 10.5, 11.2 and 10.3. The totals were 57, 67 and 72 against 64, 82 and 76,
+with compilers still busy, and the produce p99 36, 39 and 31 ms against 32, 66 and 46.
+
+Without a disk and without steal the gain is 7%, the produce tail is no better, and the end-to-end tail is worse. The changes pay where device requests and messages are expensive. At full size, with a quarter of the earlier steal,
 f900aad8 used 91 cores: loops 59 (64 before), checkpoints 11.5 (23), syncs 7.3 (9.9) and the collector 0.7 (2.9). Fetches fell from 235,000 to 136,000 per second, and syncs from 40,000 to 30,000.
 
 ## The young generation
 
-G1 takes a pause that waited for a core for a long collection, and shrinks the young generation, down to 4 MB. A broker then paused 37 times a minute, for 1.3% of the time, although a collection needs about 3 ms of CPU time.
+G1 takes a pause that waited for a core for a long collection, and shrinks the young generation, down to 4 MB. A broker then paused 37 times a minute, for 1.3% of the time, although a collection needs about 5 ms on each of two threads, and the median pause took 18.
 A Produce request waits for five brokers, so 6% of them met a pause.
 
 | Young generation | Pauses per minute under load | Paused | Longest pause while 30,000 partitions x 3 are created on three brokers, ms |
@@ -75,6 +78,15 @@ Quiet, a5105cea: 24 brokers on 18 cores and tmpfs got 125,000 records/s from 198
 That meets the targets of 1,000 and 100, on one machine. But a record cost 112 µs, of which **32 were reads of evicted producers**: 300,000 histories do not fit in the 9 MB that a heap of 512 MB gives them.
 Two thirds belong to followed partitions, which check no sequence, and eviction took any log. It now takes those first. On three brokers of the overloaded machine, those reads then took 19 µs instead of 40.
 The price is that a new leader reads all of its producers, and not only most.
+
+Quiet, six clusters of four brokers then ran at once, each on three cores and tmpfs, with 20,000 records/s from 197 producers, `zipfExponent=0.7` and three seeds. The step began after 75 s.
+
+| Build | Stock produce p99, ms | µs per record | Of those, producer reads | Records shed |
+|---|---|---|---|---|
+| 0.7.0 | 55,837, 1,532, 57,410 | 146, 149, not sampled | 54, 55 | 45,000 to 73,000 |
+| 43074dc2, with all changes | 63, 49, 56 | 101, 100, 103 | 13, 13, 13 | 0 |
+
+So 0.7.0 was past saturation there. In its third cluster, a process that the sampler took for a broker had ended, and the logs were not kept.
 
 A lookup still decodes a block of every producer file. Stopping at the newest part would suffice for a batch that is in sequence, and was not built.
 
@@ -106,5 +118,5 @@ Only a tick would share them, and it would add its interval to every write of a 
 ## What stands in the way
 
 The loop takes 27 µs on a quiet machine, against a floor of 11. Apart from three system calls, no method has over 1.4% of the samples. The largest are first accesses: to a log's tail index, a producer's history, and the maps of replicas, sessions and load counters.
-A record passes about 30 objects of its partition on the leader and 15 on each follower, and a partition with 10 records/s has none of them in a cache. Only a flat layout of that state, or prefetching across a frame's entries, would change it. Neither was built.
+By a count in the code, a record passes about 30 objects of its partition on the leader and 15 on each follower, and a partition with 10 records/s has none of them in a cache. Only a flat layout of that state, or prefetching across a frame's entries, would change it. Neither was built.
 At full size the loops' time [hardly follows the rate](time-at-full-size.md), so the messages of each tick cost more there than the records.
