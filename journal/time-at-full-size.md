@@ -111,3 +111,58 @@ Their releases then shared the controller's loop with 220,000 confirmations and 
 | Wait one more tick for each 8 failed brokers, up to 200 ms, and let no nonce expire meanwhile | Taken. A single machine's failure waits as before |
 | The controller releases ELRs itself when late echoes arrive | Not built. It would supersede the leaders' proposals in flight, which they would then repeat |
 | Proposals for groups of partitions | Not built. It would also cut the confirmations, for which no write waits |
+
+## The second table
+
+f900aad8 has that change, [a cheaper record](small-record-cost.md) and [the rules for starved machines](starved-machines.md). It passed, with 866 million records and no false fencing.
+**It ran on other, quieter machines,** which lost 3% of their time instead of 10%, so the gain is not all the code's, and no change has a figure of its own at this size.
+
+| Phase | Over | Half | 90% | Last | Limit | Why the last ones were last |
+|---|---|---|---|---|---|---|
+| The cluster serves, s after the last machine's start | Machines | 6.6 | 6.8 | 7.4 | | |
+| Topics writable, s | Generators | 1.8 | 3.6 | 3.8 | | |
+| A write, typical: **38** in all | Generators | 39 | 43 | 46 | 10 | No tail |
+| A write, slowest 1%: **141** in all | Generators | 117 | 229 | 309 | 10 | Not traced. The slowest tenth of the machines had more steal, and the balancer moved 6,255 leaderships |
+| A crash: from the decision until applied | Brokers | | | 62 (122) after the commit | 5 | Waiting for a core. Its peers took 31 (122) |
+| A crash: writable | Five faults | 164 | | 296 | 10 | |
+| A crash: its own clients' stall | Five faults | 285 | | 583 | 100 | |
+| A crash: the longest write anywhere, the return included | Generators | 111 to 144 | 187 to 336 | 291 to 652 | 100 | Its own clients in two faults, and the ordinary tail in three |
+| A crashed broker is unfenced, s | Five faults | 4.7 | | 5.5 | 1 | A cold JVM: 1 s to start, 1 s of WAL replay, and 2 to 3 s until it has registered and caught up |
+| A rack: writable | Generators | 977 | 1,405 | 1,553 | 100 | 14 brokers still waited for a second entry, against 140 |
+| A rack: stall | Generators | 952 | 2,119 | 3,047 | 200 | 9,017 partitions also lacked a replica on a machine that was classified as slow |
+| Its return: stall | Generators | 1,134 | 1,643 | 1,838 | | 133 JVMs start, copy and compile on 21 machines |
+| Its return: full ISRs, s | Generators | 39 | 45 | 47 | 5 | They serve after 8 to 13 s, and then copy while some thread waits for a core 93% of the time |
+
+| Machines, by their brokers' Produce time | Computing | In the kernel: sending and disk requests | Idle, with disk I/O pending | Idle | Taken by the hypervisor | Some thread waits for a core |
+|---|---|---|---|---|---|---|
+| The first 90% | 29% | 32% | 2% | 36% | 2% | 40% of the time |
+| The last 10% | 34% | 31% | 2% | 24% | 9% | 51% |
+
+Brokers used 91 cores against 119: 59 for their loops, 11 for checkpoints, 9 for compilers and 7 for syncs. Fetch requests fell from 235,000 to 136,000 a second, and Produce requests **rose** from 142,000 to 241,000, because clients are answered sooner.
+
+| What a write waits for | Mean | Typical | Slowest 1% |
+|---|---|---|---|
+| All of it, at the client | | 38 | 141 |
+| In the leader, from reading the request | 28 | 26 | 96 |
+| The tick, for its first batch | 21 | 26 | 50 |
+| One follower's round trip | 10 | 8 | 49 |
+| Of that, in the follower until it has synced | 4.4 | 3.1 | 38 |
+| Of that, the sync | 0.9 | 0.7 | 7 |
+
+The brokers' percentiles are interpolated in coarse buckets, and cover 30 s of the warm-up and 90 s of the step.
+
+## The upgrade
+
+From 0.7.0 to f900aad8, on the same machines and under the same load. Each machine ran `upgrade --parallelism 2` for its own nodes, rack by rack, since no machine may run a command on another here.
+
+| Part | Seconds |
+|---|---|
+| Five controllers | 65 |
+| The three racks | 130, 168 and 206 |
+| In all | 572 |
+
+The level was then raised under load. No send failed, no group rebalanced, and all 1.65 billion records were correct. Stock p50 was 52 and p99 664. Each generator's longest write was 2,327 at the median, 5,177 at 90% and 19,399 at worst. That one ended before any broker was restarted: its generator had reached 33,849 in the cold first minute of 0.7.0, which also fenced two live brokers. The worst afterwards was 7,832. Neither is diagnosed.
+So the upgrade is in time, and far from the 120 of one graceful restart.
+
+An earlier attempt on these machines **had no load**, because the generators had missed their start time and exited, which went unnoticed until its end. It shows only that 405 nodes upgrade, roll back and upgrade again, in 209, 228 and 259 s.
+A rollback under load has run only in `PreviousReleaseTest`.
