@@ -78,10 +78,6 @@ public final class WalLogStore implements LogStore {
   private final List<Consumer<PartitionId>> damageListeners = new ArrayList<>();
 
   private @Nullable Timer highWatermarkTimer;
-
-  /** From this time on, another sync saves {@link #highWatermarkTimer} one of its own. */
-  private long earliestHighWatermarkSyncNanos;
-
   private boolean hasUnacknowledgedLoss;
   private int featureLevel;
   private boolean wasAcceptingCatchUp;
@@ -277,10 +273,6 @@ public final class WalLogStore implements LogStore {
 
   @Override
   public void requestSync() {
-    if (highWatermarkTimer != null && loop.getNanos() >= earliestHighWatermarkSyncNanos) {
-      highWatermarkTimer.cancel();
-      syncHighWatermarks();
-    }
     wal.requestSync();
   }
 
@@ -447,7 +439,6 @@ public final class WalLogStore implements LogStore {
     checkpointer.scheduleCheckpoint();
     if (highWatermarkTimer == null) {
       highWatermarkTimer = loop.schedule(HIGH_WATERMARK_DELAY_NANOS, this::syncHighWatermarks);
-      earliestHighWatermarkSyncNanos = loop.getNanos() + HIGH_WATERMARK_DELAY_NANOS * 3 / 4;
     }
   }
 

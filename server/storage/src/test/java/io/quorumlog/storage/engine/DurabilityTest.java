@@ -279,21 +279,6 @@ class DurabilityTest {
   }
 
   @Test
-  void recordsHighWatermarkWithTheSyncOfAnotherLog() {
-    harness.startStore();
-    harness.appendSynced(0, 2, 10);
-    harness.openLog(0).advanceHighWatermark(2);
-    harness.simulator.runFor(Duration.ofMillis(200));
-    harness.appendSynced(1, 1, 10);
-    long position = harness.store.getAppendedPosition();
-    harness.simulator.runFor(Duration.ofMillis(100));
-
-    assertThat(harness.store.getAppendedPosition()).isEqualTo(position);
-    harness.restartAfterPowerLoss();
-    assertThat(harness.openLog(0).getHighWatermark()).isEqualTo(2);
-  }
-
-  @Test
   void reportsStalledSyncAndPausesAppends() {
     harness.startStore();
     harness.appendSynced(0, 1, 10);
