@@ -166,3 +166,36 @@ So the upgrade is in time, and far from the 120 of one graceful restart.
 
 An earlier attempt on these machines **had no load**, because the generators had missed their start time and exited, which went unnoticed until its end. It shows only that 405 nodes upgrade, roll back and upgrade again, in 209, 228 and 259 s.
 A rollback under load has run only in `PreviousReleaseTest`.
+
+## 1,000 brokers
+
+`bench -w large` at 7bef934a: 160 broker machines, 5 controllers and 80 generators, a million partitions, 20,000 groups and 5 million records/s. **The run failed, and cost and failover do not stay flat.**
+These machines were the noisiest: the brokers' lost 13% of their time and were 17% idle, and a tenth of the generators lost over 38%. Most generators were late for a fault, which the benchmark counts as invalid, so the faults' figures are rough.
+
+Of 2.1 billion acknowledged records, none was reported lost or duplicated, but **the check is incomplete**: five generators had 61,077 violations, of which only the first ten each are kept. Those were all failed sends.
+Two more generators found no violation, and wrote no result because they could not delete their topics. 2.4 million records were shed, six live brokers were fenced, and no group rebalanced.
+
+| Phase | Over | Half | 90% | Last | Limit | Why the last ones were last |
+|---|---|---|---|---|---|---|
+| The cluster serves, s | Machines | 42 | 42 | 43 | | Not traced. It took 7 s with 400 |
+| Topics writable, s | Generators | 20 | 23 | 28 | | |
+| A write, typical | Generators | 164 | 258 | 553 | 10 | Machines without idle time |
+| A write, slowest 1% | Generators | 1,090 | 2,425 | 3,473 | 10 | The slowest tenth of the machines lost 28% of their time, and were 6% idle |
+| A crash: writable | Five faults | 2,030 | | 7,442 | 10 | The fencing was decided after 148 to 560 |
+| A crash: the longest write anywhere | Generators | 1,096 to 2,555 | 2,386 to 9,113 | 16,318 to 41,572 | 100 | Not traced. The longest lasted through several faults |
+| A rack: its first fencing entry is applied | Brokers | 1,966 | 2,178 | 2,733 | 100 | The decision took 1.8 s, and planning 0.7 s |
+| A rack: a broker's first leaderships are writable | Brokers | 2,622 | 3,186 | 4,745 | 100 | |
+| A rack: all partitions are writable, s | Generators | 115 | 151 | 152 | 0.1 | [The controller was overloaded](bugs/rack-loss-overloads-controller.md). Its ISRs were not full when the run ended |
+
+A broker used 0.29 cores against 0.23. It has twice the partitions, and got 890 Produce requests a second against 600.
+
+## What stands in the way
+
+The aim of twice the limit is missed everywhere: by 3.8 times the limit for a typical write, 14 for the slowest 1%, and 16 for a crash.
+
+| Obstacle | The measurement that shows it | What could remove it |
+|---|---|---|
+| The number of client requests, which the clients choose | The loops use about 70 cores from 1 to 4 million records/s. The tunnel and the kernel add 70 more | Delaying responses saves requests and adds that delay, which the tick already does: it is 26 of a typical write's 38. A producer cannot be told to batch more |
+| Machines that pause | A write waits for all three replicas. The p99 was 141 at 3% steal, and 893 to 2,196 at 10 to 13% | Only leaving the ISR hides a machine, and that made a rack's loss three times as long for its partitions. The promise rules out acknowledging on two of three |
+| Cold JVMs | Compilers used 9 to 12 cores in the third minute, and a restarted broker needs 5 s to serve | Stored compiled code, which JDK 25 lacks |
+| ISR proposals are per partition | A rack's loss caused 324,000 of them with 400 brokers, and overloaded the controller with 1,000 | Proposals for groups of partitions, and backpressure instead of repeats. **This is the next step** |
