@@ -2,6 +2,7 @@ package io.quorumlog.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.metadata.ClientQuota;
 import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.ClientQuota.Match;
@@ -23,7 +24,7 @@ class ConnectionRateTest {
 
   @Test
   void delaysAndThenClosesConnectionsAboveDefaultRateOfAddresses() {
-    var broker = new BrokerFixture(1, 1, Map.of());
+    BrokerFixture broker = createBrokerWithQuotaLevel();
     setQuota(broker, Match.DEFAULT, "", 10);
 
     checkBurst(broker);
@@ -31,12 +32,18 @@ class ConnectionRateTest {
 
   @Test
   void prefersQuotaOfAddressToDefault() {
-    var broker = new BrokerFixture(1, 1, Map.of());
+    BrokerFixture broker = createBrokerWithQuotaLevel();
     setQuota(broker, Match.DEFAULT, "", 1);
     setQuota(broker, Match.NAMED, "client", 10);
     setQuota(broker, Match.NAMED, "other", 2);
 
     checkBurst(broker);
+  }
+
+  private static BrokerFixture createBrokerWithQuotaLevel() {
+    var broker = new BrokerFixture(1, 1, Map.of());
+    broker.applyRecords(List.of(new MetadataRecord.SetFeatureLevel(FeatureLevels.RATE_QUOTAS)));
+    return broker;
   }
 
   private static void checkBurst(BrokerFixture broker) {
