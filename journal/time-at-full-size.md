@@ -9,6 +9,7 @@
 | 400 brokers on 64 machines, release 0.7.0 | What does a write wait for, and which machines are last in each phase? Does the slow-broker rule help or hurt? At which rate does the cluster break, and what breaks? |
 | The same, after the changes that this suggests | The same table again. Does a rolling upgrade of all 400 finish without a failed send? |
 | 1,000 brokers, if that run passes | Do a broker's cost and a failover's time stay flat? |
+| The same, with only the rack's loss | Does dropping repeated ISR requests end the controller's overload? Fewer brokers or records never caused it |
 
 ## Method
 

@@ -11,6 +11,7 @@ import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -25,7 +26,8 @@ final class IsrProposalQueue {
    */
   private static final int MAX_PROPOSAL_COUNT = 8192;
 
-  private record Request(ChangeIsrs changes, Consumer<ControllerResponse> responder) {}
+  private record Request(
+      UUID channelId, ChangeIsrs changes, Consumer<ControllerResponse> responder) {}
 
   private final DecisionPipeline pipeline;
   private final PartitionTracker tracker;
@@ -41,11 +43,24 @@ final class IsrProposalQueue {
     this.tracker = tracker;
   }
 
-  void addRequest(ChangeIsrs changes, Consumer<ControllerResponse> responder) {
+  void addRequest(UUID channelId, ChangeIsrs changes, Consumer<ControllerResponse> responder) {
     // Without an entry in flight, both queues are empty.
     (isEntryInFlight && isUrgent(changes) ? urgentRequests : otherRequests)
-        .add(new Request(changes, responder));
+        .add(new Request(channelId, changes, responder));
     decideRequests();
+  }
+
+  /**
+   * Drops the undecided requests of a broker that has reconnected, and so repeats them. The copies
+   * would reach the limit on open requests, beyond which all brokers retry every 20 ms.
+   */
+  void dropRequests(UUID channelId) {
+    for (ArrayDeque<Request> requests : List.of(urgentRequests, otherRequests)) {
+      List<Request> dropped =
+          requests.stream().filter(request -> request.channelId.equals(channelId)).toList();
+      requests.removeIf(request -> request.channelId.equals(channelId));
+      dropped.forEach(request -> request.responder.accept(new ControllerResponse.Unavailable()));
+    }
   }
 
   /** Returns whether a proposal removes an ISR member, or belongs to a partition with an ELR. */

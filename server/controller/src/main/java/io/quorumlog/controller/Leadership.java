@@ -141,6 +141,9 @@ final class Leadership {
       ControllerRequest.Origin origin,
       ControllerRequest request,
       Consumer<ControllerResponse> sender) {
+    if (originFilter.replacesConnection(origin)) {
+      isrProposals.dropRequests(origin.channelId());
+    }
     if (!originFilter.admitOrigin(origin)) {
       context.runtime().countEvent("controller.stale_attempt_refused");
       sender.accept(new ControllerResponse.Unavailable());
@@ -168,7 +171,7 @@ final class Leadership {
                   register),
               responder);
       case ControllerRequest.ChangeIsrs changeIsrs ->
-          isrProposals.addRequest(changeIsrs, responder);
+          isrProposals.addRequest(origin.channelId(), changeIsrs, responder);
       case ControllerRequest.ShutDown shutDown ->
           pipeline.submitDecision(
               ChangeCause.SHUTDOWN,

@@ -19,6 +19,13 @@ final class OriginFilter {
     this.leaderEpoch = leaderEpoch;
   }
 
+  /** Returns whether admitting {@code origin} would abandon an earlier connection of its broker. */
+  boolean replacesConnection(Origin origin) {
+    return origin.leaderEpoch() == leaderEpoch
+        && origin.connectionNumber()
+            > connectionNumbersByChannelId.getOrDefault(origin.channelId(), Long.MAX_VALUE);
+  }
+
   /**
    * Returns whether {@code origin} names this epoch and no later connection of its broker has been
    * seen.

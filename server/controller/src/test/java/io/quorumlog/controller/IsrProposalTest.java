@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,32 @@ class IsrProposalTest {
 
     assertThat(sendProposal(expansion)).isEqualTo(Outcome.SUPERSEDED);
     assertThat(getIsr()).containsExactly(1, 2);
+  }
+
+  /**
+   * The broker reconnects after 30, 90 and 210 ms, and four copies exceed the limit on requests.
+   */
+  @Test
+  void refusesNoRequestForCopiesOfProposalsThatWaitForSlowCommit() {
+    var slow = new ControlPlane(1, 3, 3, Map.of("controller.response.timeout.ms", "30"));
+    slow.brokers.forEach(broker -> broker.expandsIsrs = false);
+    IsrProposal shrink = slow.getBroker(1).createProposal(slow.createPartition(1, 2, 3), 1, 2);
+    Duration syncLatency = Duration.ofMillis(300);
+    slow.controllerMachines.forEach(
+        machine -> machine.getDisk().setSyncLatency(syncLatency, syncLatency));
+
+    List<List<List<Outcome>>> results = new ArrayList<>();
+    for (int index = 0; index < 5000; index++) {
+      results.add(
+          slow.getBroker(1)
+              .startOperation(
+                  (session, callback) -> session.proposeIsrChanges(List.of(shrink), callback)));
+    }
+    slow.waitUntil("all are answered", 5000, () -> results.stream().noneMatch(List::isEmpty));
+
+    assertThat(slow.simulator.getEventCount("controller.request_refused")).isZero();
+    assertThat(slow.simulator.getEventCount("session.response_timed_out")).isGreaterThan(2);
+    assertThat(slow.getPartition(shrink.partitionId()).isrMask()).isEqualTo(0b011);
   }
 
   @Test
