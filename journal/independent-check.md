@@ -3,6 +3,54 @@
 A model-written check of the documented promises, by a model that wrote none of the code under test. Its harness is `testing/independent-check`
 ([how to run it](../docs/development/testing.md#the-independent-check)). The latest check comes first.
 
+## The final check of 0.8.0 (2027-01-10, model-run)
+
+No run found a violation. It tested `4f30ac10`, and then `c373869a`, which gives high watermarks their own sync again. **No run covers `4f62b50b`** (queued ISR requests) or a later commit.
+
+### Faults at 60,000 records/s
+
+`bench -w standard --warmup 10 --duration 10 --faults kill-broker,kill-controller,kill-rack --repeat 1` ran on a dedicated 32-core machine, with three racks and a pre-touched 6 GiB G1 heap for the generator.
+These are all the runs. Each passed, without a failed send, a shed record or a rebalance. Times are in ms.
+
+| Commit | Seed | Acknowledged | Broker: writable, producer stall, consumer stall | Controller: metadata change | Rack: writable, producer stall, consumer stall |
+|---|---|---|---|---|---|
+| `4f30ac10` | 99340917 | 2,754,454 | 81, 334, 339 | 46 | 180, 336, **1,640** |
+| `4f30ac10` | 871186604 | 2,803,862 | 114, 766, 757 | 46 | 155, 343, 488 |
+| `4f30ac10` | 208983533 | 2,841,641 | 112, 515, 514 | 53 | 178, 324, 817 |
+| `4f30ac10` | 2476576 | 2,780,111 | 134, 479, 491 | 49 | 147, 395, 831 |
+| `4f30ac10` | 716258899 | 2,854,970 | 84, 475, 473 | 56 | 120, 446, 820 |
+| `4f30ac10` | 127501190 | 2,625,149 | 95, 404, 400 | 47 | 160, 332, **3,536** |
+| `c373869a` | 642987913 | 2,832,214 | 141, 557, 571 | 67 | 163, 541, 828 |
+| `c373869a` | 947619569 | 2,839,099 | 116, 454, 473 | 47 | 140, 465, 969 |
+
+The two long consumer stalls were not diagnosed. They exceed the back-off that the known issues give for a Java consumer.
+
+### Promises
+
+These runs, except the simulator's, were at `4f30ac10`, on four to eight cores of a machine with load averages of up to 131.
+
+| Promise | `bin/independent-check`, seed 8400001, 83 faults | `verify`, seed 8400007, 7 faults |
+|---|---|---|
+| An acknowledged record is not lost, duplicated or reordered, and groups read it | 286,030 records | 98,976 records |
+| One leader per epoch, and a deposed one refuses writes | 87,085 cases | 1,618 refused writes |
+| Metadata changes are durable and ordered | 1,097 listings | 81 changes |
+| A new controller serves within 1 s, and no leader moves | 4 cases, at most 0.57 s; 1 check of leaders | 2 cases, at most 0.51 s |
+| Without a majority, metadata does not change and leaders serve | 1 outage | 1 outage |
+| Partitions are writable within seconds of a fault | 18 cases, at most 1.22 s | Not checked |
+| Committed offsets are never stale | 4,517 reads | 3,258 reads |
+| Transactions are atomic | Not checked | 524 committed, 87 aborted, 11 unknown |
+| The cluster recovers without an operator | 34 cases | 7 cases |
+
+The first harness's checks were read, and its self-test rejected all 41 edited histories.
+
+- **Upgrade from 0.7.0:** `verify --upgrade-from`, seed 8400006, with three controllers and three brokers: 342,202 records through 18 restarts and 7 broker kills, and no failed send. It had no controller fault.
+- **Simulated:** seeds 8400000 to 8400199 passed at `c373869a`.
+- **The archive** of `4f30ac10`, outside any checkout: `demo` verified 28,691 records, and the README's four cluster commands worked as printed. `bin/maven` is not in the archive, although its README names it.
+- **Runs without a verdict:** `verify` with seed 8400002 recovered from all 30 kinds of fault, but was terminated by mistake while it wrote its history. An upgrade with seed 8400003 and a sweep of the same
+  simulator seeds at `4f30ac10` were stopped for lack of CPU time. Seeds 8400004 and 8400005 did not start, on a machine without `nft`.
+
+**Not exercised:** the design size, power losses that drop unsynced writes, `verify --operations`, tiered storage and TLS.
+
 ## The check of transactions, slow brokers and storage in 0.8.0 (2027-01-10, model-run)
 
 No acknowledged record was lost or duplicated outside `recover`. One new outage was found, and is open: [after `recover`, a pending offset can block its group](bugs/pending-offset-without-marker.md).
