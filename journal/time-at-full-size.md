@@ -190,6 +190,22 @@ Two more generators found no violation, and wrote no result because they could n
 
 A broker used 0.29 cores against 0.23. It has twice the partitions, and got 890 Produce requests a second against 600.
 
+### The rack again, without queued copies
+
+4f62b50b [drops repeated ISR requests](bugs/rack-loss-overloads-controller.md). It ran on other machines with the same 13% of steal, and only the rack failed, after 80 s of load. **One run each,** and 25 of the 80 generators wrote no result, because they timed out in deleting their topics, which follows a check without violations.
+The other 55 had no failed send and no wrong record among 674 million, and shed 256,000. Nearly all were late for the fault again. No live broker was fenced.
+
+| Half; 90%; last | Before | After |
+|---|---|---|
+| A survivor has applied the first fencing entry | 1,966; 2,178; 2,733 | **3,723; 3,798; 4,193** |
+| All of a generator's partitions are writable, s | 115; 151; 152 | 6; 17; 23 |
+| Its stall, the return included, s | 4.3; 7.3; 115 | **7.0; 8.8**; 14 |
+| Restarted brokers register, s after the restart | From 60 on | 4 to 31 |
+| They serve | 6 of 333 within 75 s | All after 59 to 61 s |
+| Full ISRs | Not within 75 s | Not within 75 s |
+
+So the controller now makes progress, and is still the bottleneck. Why the decision took 3.6 s, and the unfencing half a minute, is not traced.
+
 ## What stands in the way
 
 The aim of twice the limit is missed everywhere: by 3.8 times the limit for a typical write, 14 for the slowest 1%, and 16 for a crash.
