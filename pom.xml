@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.quorumlog</groupId>
   <artifactId>quorumlog</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <packaging>pom</packaging>
   <name>Quorumlog</name>
   <description>A partitioned, replicated log cluster that speaks the Kafka protocol.</description>

@@ -93,7 +93,7 @@ public final class FeatureLevels {
    */
   public static final int MIN_SUPPORTED = 6;
 
-  public static final int LATEST = 8;
+  public static final int LATEST = 9;
 
   private FeatureLevels() {}
 }
