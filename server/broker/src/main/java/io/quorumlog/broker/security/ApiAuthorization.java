@@ -13,7 +13,6 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -26,8 +25,6 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.MessageUtil;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,7 +166,8 @@ public final class ApiAuthorization {
           } else {
             runtime.countEvent("security.request_denied");
             short version = context.getApiVersion();
-            worker.sendResponse(context, () -> createErrorResponse(request, version, error));
+            worker.sendResponse(
+                context, () -> ErrorResponses.createErrorResponse(request, version, error));
           }
         });
   }
@@ -199,29 +197,12 @@ public final class ApiAuthorization {
                     } else {
                       worker.sendResponse(
                           context,
-                          () -> createErrorResponse(request, version, Errors.REQUEST_TIMED_OUT));
+                          () ->
+                              ErrorResponses.createErrorResponse(
+                                  request, version, Errors.REQUEST_TIMED_OUT));
                     }
                   }));
         });
-  }
-
-  /**
-   * Decodes the request again, which may be slow. Kafka's classes throw for invalid ACL codes or
-   * tags, and the worker then closes the connection.
-   */
-  private static ApiMessage createErrorResponse(ApiMessage request, short version, Errors error) {
-    if (request instanceof DescribeUserScramCredentialsRequestData described
-        && described.users() == null) {
-      // Null means all users, but Kafka's error response fails on it.
-      described.setUsers(List.of());
-    }
-    return AbstractRequest.parseRequest(
-            ApiKeys.forId(request.apiKey()),
-            version,
-            MessageUtil.toByteBufferAccessor(request, version))
-        .request
-        .getErrorResponse(0, error.exception())
-        .data();
   }
 
   private static Rule requireOnCluster(AclOperation operation) {

@@ -82,7 +82,10 @@ public final class OffsetCommitApi {
             response.topics().add(collectOffsets(requested, version, access, image, topics));
           }
           return new Commit(
-              request, context, new GroupRecord.CommitOffsets(request.groupId(), topics), response);
+              request,
+              context,
+              new GroupRecord.CommitOffsets(request.groupId(), TopicOffsets.mergeByTopic(topics)),
+              response);
         };
     long entryCount = request.topics().size();
     for (OffsetCommitRequestTopic requested : request.topics()) {

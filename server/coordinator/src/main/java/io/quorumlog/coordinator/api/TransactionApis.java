@@ -13,7 +13,10 @@ import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseTables;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
@@ -202,14 +205,14 @@ public final class TransactionApis {
   private static Addition resolvePartitions(
       AddPartitionsToTxnRequestData request, Access access, ClusterImage image) {
     var partitions = new PartitionSet.Builder();
-    var response = new AddPartitionsToTxnResponseData();
+    List<AddPartitionsToTxnTopicResult> topicResults = new ArrayList<>();
     boolean isValid = true;
     for (AddPartitionsToTxnTopic requested : request.v3AndBelowTopics()) {
       TopicImage topic = image.getTopic(requested.name());
       boolean isDenied =
           requested.name().equals(TopicImage.OFFSETS_TOPIC_NAME)
               || !access.isAllowedOnTopic(AclOperation.WRITE, requested.name());
-      var topicResult = new AddPartitionsToTxnTopicResult().setName(requested.name());
+      List<AddPartitionsToTxnPartitionResult> results = new ArrayList<>();
       for (int partitionIndex : new TreeSet<>(requested.partitions())) {
         Errors error = Errors.NONE;
         if (isDenied) {
@@ -222,16 +225,56 @@ public final class TransactionApis {
           partitions.addPartition(topic.getId(), partitionIndex);
         }
         isValid &= error == Errors.NONE;
-        topicResult
-            .resultsByPartition()
-            .add(
-                new AddPartitionsToTxnPartitionResult()
-                    .setPartitionIndex(partitionIndex)
-                    .setPartitionErrorCode(error.code()));
+        results.add(
+            new AddPartitionsToTxnPartitionResult()
+                .setPartitionIndex(partitionIndex)
+                .setPartitionErrorCode(error.code()));
       }
-      response.resultsByTopicV3AndBelow().add(topicResult);
+      topicResults.add(createTopicResult(requested.name(), results));
     }
-    return new Addition(partitions.build(), response, isValid);
+    return new Addition(partitions.build(), createResponse(topicResults), isValid);
+  }
+
+  /** Returns the response that gives {@code error} to all partitions of {@code request}. */
+  public static AddPartitionsToTxnResponseData createErrorResponse(
+      AddPartitionsToTxnRequestData request, Errors error) {
+    return createResponse(
+        request.v3AndBelowTopics().stream()
+            .map(
+                topic ->
+                    createTopicResult(
+                        topic.name(),
+                        new TreeSet<>(topic.partitions())
+                            .stream()
+                                .map(
+                                    partitionIndex ->
+                                        new AddPartitionsToTxnPartitionResult()
+                                            .setPartitionIndex(partitionIndex)
+                                            .setPartitionErrorCode(error.code()))
+                                .toList()))
+            .toList());
+  }
+
+  private static AddPartitionsToTxnTopicResult createTopicResult(
+      String topicName, List<AddPartitionsToTxnPartitionResult> results) {
+    var topicResult = new AddPartitionsToTxnTopicResult().setName(topicName);
+    ResponseTables.fillByIndex(
+        topicResult.resultsByPartition(),
+        results,
+        AddPartitionsToTxnPartitionResult::partitionIndex,
+        AddPartitionsToTxnPartitionResult::setPartitionIndex);
+    return topicResult;
+  }
+
+  private static AddPartitionsToTxnResponseData createResponse(
+      List<AddPartitionsToTxnTopicResult> topicResults) {
+    var response = new AddPartitionsToTxnResponseData();
+    ResponseTables.fillByName(
+        response.resultsByTopicV3AndBelow(),
+        topicResults,
+        AddPartitionsToTxnTopicResult::name,
+        AddPartitionsToTxnTopicResult::setName);
+    return response;
   }
 
   /** Gives {@code errorCode} to the partitions that have no error of their own. */

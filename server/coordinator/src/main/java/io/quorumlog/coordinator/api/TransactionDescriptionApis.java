@@ -12,6 +12,7 @@ import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.ResponseTables;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,16 +108,16 @@ public record TransactionDescriptionApis(
             .setProducerId(stored.producer().producerId())
             .setProducerEpoch(stored.producer().epoch());
     ClusterImage image = metadata.getImage();
+    List<TopicData> topics = new ArrayList<>();
     collectPartitions(stored.participants(), image)
         .forEachTopic(
             (topicId, indexes) -> {
               TopicImage topic = image.getTopic(topicId);
               if (topic != null && access.isVisible(ResourceType.TOPIC, topic.getName())) {
-                state
-                    .topics()
-                    .add(new TopicData().setTopic(topic.getName()).setPartitions(indexes));
+                topics.add(new TopicData().setTopic(topic.getName()).setPartitions(indexes));
               }
             });
+    ResponseTables.fillByName(state.topics(), topics, TopicData::topic, TopicData::setTopic);
     return state;
   }
 

@@ -52,7 +52,8 @@ public record TxnOffsetCommitApi(
                   new Commit(
                       request, context, new ArrayList<>(), new TxnOffsetCommitResponseData());
               request.topics().forEach(topic -> collectOffsets(topic, access, image, commit));
-              return commit;
+              return new Commit(
+                  request, context, TopicOffsets.mergeByTopic(commit.topics()), commit.response());
             },
             this::verifyCommit);
   }

@@ -1,5 +1,8 @@
 package io.quorumlog.coordinator.state;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -59,6 +62,19 @@ final class OffsetTable {
                   - HeapSizes.estimateMetadata(columns.metadata().get(entry.getKey())));
     }
     return growthBytes;
+  }
+
+  /** Returns whether one of {@code updates} has all rows of this table and of the earlier ones. */
+  boolean isReplacedByAny(List<TopicOffsets> updates) {
+    IntSet partitionIndexes = new IntOpenHashSet(columns.partitionIndexes());
+    for (TopicOffsets update : updates) {
+      IntSet updatedIndexes = new IntOpenHashSet(update.partitionIndexes());
+      partitionIndexes.addAll(updatedIndexes);
+      if (updatedIndexes.size() == partitionIndexes.size()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void putOffsets(TopicOffsets update) {

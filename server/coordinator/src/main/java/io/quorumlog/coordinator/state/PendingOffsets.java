@@ -1,12 +1,17 @@
 package io.quorumlog.coordinator.state;
 
 import io.quorumlog.common.TransactionMarker;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets that open transactions have sent to one group. Of two offsets for a partition that
@@ -47,64 +52,107 @@ final class PendingOffsets {
     return partitions.build();
   }
 
-  void addEntry(Entry added) {
+  /** Appends an entry of {@link #listEntries}, which replaces no earlier one. */
+  void restoreEntry(Entry entry) {
+    entries.add(entry);
+    heapBytes += HeapSizes.estimatePendingOffsets(entry.offsets());
+  }
+
+  /** Adds offsets, which replace those that their transaction has sent for the same partitions. */
+  void addOffsets(GroupRecord.AddPendingOffsets added) {
+    List<TopicOffsets> topics = TopicOffsets.mergeByTopic(added.topics());
     removeRows(
-        added.offsets().topicId(),
-        added.offsets().partitionIndexes(),
-        entries.size(),
+        topics,
         entry ->
             entry.producerId() == added.producerId()
                 && entry.transactionNumber() == added.transactionNumber());
-    entries.add(added);
-    heapBytes += HeapSizes.estimatePendingOffsets(added.offsets());
+    for (TopicOffsets topic : topics) {
+      restoreEntry(new Entry(added.producerId(), added.transactionNumber(), topic));
+    }
   }
 
-  /** Removes the offsets that a later commit or deletion has replaced. */
-  void removePartitions(UUID topicId, int[] partitionIndexes) {
-    removeRows(topicId, partitionIndexes, entries.size(), _ -> true);
+  /** Removes the offsets that a later commit has replaced. */
+  void removeReplacedOffsets(List<TopicOffsets> committed) {
+    removeRows(committed, _ -> true);
+  }
+
+  /** Removes the offsets that a later deletion has replaced. */
+  void removePartitions(PartitionSet partitions) {
+    Map<UUID, IntSet> removedIndexes = new HashMap<>();
+    partitions
+        .indexesByTopic()
+        .forEach((topicId, indexes) -> addIndexes(removedIndexes, topicId, indexes));
+    replaceEntries(entry -> removeRows(entry, removedIndexes));
   }
 
   /** Removes the offsets of {@code marker}'s transaction, and returns those that it commits. */
   List<TopicOffsets> applyMarker(TransactionMarker marker) {
     List<TopicOffsets> committed = new ArrayList<>();
-    for (int index = 0; index < entries.size(); index++) {
-      Entry entry = entries.get(index);
-      if (entry.producerId() == marker.producerId()
-          && entry.transactionNumber() == marker.transactionNumber()) {
-        TopicOffsets offsets = entry.offsets();
-        entries.remove(index);
-        heapBytes -= HeapSizes.estimatePendingOffsets(offsets);
-        if (marker.isCommit()) {
-          committed.add(offsets);
-          index -= removeRows(offsets.topicId(), offsets.partitionIndexes(), index, _ -> true);
-        }
-        index--;
-      }
-    }
-    return committed;
+    Map<UUID, IntSet> committedIndexes = new HashMap<>();
+    replaceEntries(
+        entry -> {
+          if (entry.producerId() != marker.producerId()
+              || entry.transactionNumber() != marker.transactionNumber()) {
+            return removeRows(entry, committedIndexes);
+          }
+          if (marker.isCommit()) {
+            TopicOffsets offsets = entry.offsets();
+            committed.add(offsets);
+            addIndexes(committedIndexes, offsets.topicId(), offsets.partitionIndexes());
+          }
+          return null;
+        });
+    return committed.reversed();
   }
 
-  /** Changes the entries below {@code endIndex}, and returns how many of them it has removed. */
-  private int removeRows(
-      UUID topicId, int[] partitionIndexes, int endIndex, Predicate<Entry> condition) {
-    if (endIndex == 0) {
-      return 0;
+  /** Removes the partitions of {@code topics} from the entries that meet {@code condition}. */
+  private void removeRows(List<TopicOffsets> topics, Predicate<Entry> condition) {
+    if (!entries.isEmpty()) {
+      Map<UUID, IntSet> removedIndexes = new HashMap<>();
+      topics.forEach(
+          topic -> addIndexes(removedIndexes, topic.topicId(), topic.partitionIndexes()));
+      replaceEntries(entry -> condition.test(entry) ? removeRows(entry, removedIndexes) : entry);
     }
-    IntSet removedIndexes = new IntOpenHashSet(partitionIndexes);
-    int previousCount = entries.size();
-    for (int index = endIndex - 1; index >= 0; index--) {
+  }
+
+  /** Returns null if {@code entry} has no other row. */
+  private static @Nullable Entry removeRows(Entry entry, Map<UUID, IntSet> removedIndexes) {
+    IntSet indexes = removedIndexes.get(entry.offsets().topicId());
+    if (indexes == null) {
+      return entry;
+    }
+    TopicOffsets kept = entry.offsets().removeRows(indexes);
+    return kept.offsets().length == 0
+        ? null
+        : new Entry(entry.producerId(), entry.transactionNumber(), kept);
+  }
+
+  private static void addIndexes(Map<UUID, IntSet> indexesByTopic, UUID topicId, int[] indexes) {
+    indexesByTopic
+        .computeIfAbsent(topicId, _ -> new IntOpenHashSet(indexes.length))
+        .addAll(IntArrayList.wrap(indexes));
+  }
+
+  /**
+   * Visits each entry once, newest first, and removes those for which {@code replacement} returns
+   * null. Every change is one such pass, however many topics it has.
+   */
+  private void replaceEntries(Function<Entry, @Nullable Entry> replacement) {
+    int keptIndex = entries.size();
+    for (int index = entries.size() - 1; index >= 0; index--) {
       Entry entry = entries.get(index);
-      if (entry.offsets().topicId().equals(topicId) && condition.test(entry)) {
-        TopicOffsets kept = entry.offsets().removeRows(removedIndexes);
+      Entry kept = replacement.apply(entry);
+      if (kept == null) {
         heapBytes -= HeapSizes.estimatePendingOffsets(entry.offsets());
-        if (kept.offsets().length == 0) {
-          entries.remove(index);
-        } else {
-          entries.set(index, new Entry(entry.producerId(), entry.transactionNumber(), kept));
-          heapBytes += HeapSizes.estimatePendingOffsets(kept);
-        }
+        continue;
       }
+      if (kept.offsets().offsets().length != entry.offsets().offsets().length) {
+        heapBytes +=
+            HeapSizes.estimatePendingOffsets(kept.offsets())
+                - HeapSizes.estimatePendingOffsets(entry.offsets());
+      }
+      entries.set(--keptIndex, kept);
     }
-    return previousCount - entries.size();
+    entries.subList(0, keptIndex).clear();
   }
 }

@@ -2,7 +2,6 @@ package io.quorumlog.coordinator.state;
 
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.common.wire.Since;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -97,7 +96,7 @@ public final class StoredGroup {
   StoredGroup(SnapshotV3 snapshot) {
     this(snapshot.state());
     retentionsMillis.putAll(snapshot.retentionsMillis());
-    snapshot.pendingOffsets().forEach(pendingOffsets::addEntry);
+    snapshot.pendingOffsets().forEach(pendingOffsets::restoreEntry);
   }
 
   public String getGroupId() {
@@ -196,16 +195,12 @@ public final class StoredGroup {
 
   /** Applies a commit outside any transaction, which replaces the pending offsets too. */
   void commitOffsets(List<TopicOffsets> topics, long retentionMillis) {
-    topics.forEach(
-        topic -> pendingOffsets.removePartitions(topic.topicId(), topic.partitionIndexes()));
+    pendingOffsets.removeReplacedOffsets(topics);
     putOffsets(topics, retentionMillis);
   }
 
   void addPendingOffsets(GroupRecord.AddPendingOffsets pending) {
-    for (TopicOffsets topic : pending.topics()) {
-      pendingOffsets.addEntry(
-          new PendingOffsets.Entry(pending.producerId(), pending.transactionNumber(), topic));
-    }
+    pendingOffsets.addOffsets(pending);
   }
 
   void endTransaction(TransactionMarker marker) {
@@ -321,31 +316,33 @@ public final class StoredGroup {
     topicIds.forEach(agesMillis::remove);
   }
 
-  /** {@code retentionMillis} is 0 if the commit requests none. */
+  /**
+   * Changes each table once, because a change may copy it. {@code retentionMillis} is 0 if the
+   * commit requests none.
+   */
   private void putOffsets(List<TopicOffsets> topics, long retentionMillis) {
-    for (TopicOffsets topic : topics) {
+    for (List<TopicOffsets> updates : TopicOffsets.groupByTopic(topics)) {
+      TopicOffsets topic = TopicOffsets.concatenateRows(updates);
       agesMillis.remove(topic.topicId());
+      updateRetention(topic.topicId(), updates, retentionMillis);
       changeOffsets(topic.topicId(), offsets -> offsets.putOffsets(topic));
-      updateRetention(topic, retentionMillis);
     }
   }
 
   /** A topic expires as a whole, so only a commit of all its offsets can shorten its retention. */
-  private void updateRetention(TopicOffsets update, long retentionMillis) {
-    OffsetTable offsets = offsetsByTopic.get(update.topicId());
-    long previousMillis = getRetentionMillis(update.topicId(), 0);
-    if (offsets == null || retentionMillis == previousMillis) {
-      return;
-    }
+  private void updateRetention(UUID topicId, List<TopicOffsets> updates, long retentionMillis) {
+    OffsetTable offsets = offsetsByTopic.get(topicId);
+    long previousMillis = getRetentionMillis(topicId, 0);
     if (retentionMillis > previousMillis
-        || Arrays.stream(update.partitionIndexes()).distinct().count() == offsets.getRowCount()) {
-      retentionsMillis.compute(
-          update.topicId(), (_, _) -> retentionMillis > 0 ? retentionMillis : null);
+        || (retentionMillis < previousMillis
+            && offsets != null
+            && offsets.isReplacedByAny(updates))) {
+      retentionsMillis.compute(topicId, (_, _) -> retentionMillis > 0 ? retentionMillis : null);
     }
   }
 
   void removeOffsets(PartitionSet partitions) {
-    partitions.indexesByTopic().forEach(pendingOffsets::removePartitions);
+    pendingOffsets.removePartitions(partitions);
     partitions
         .indexesByTopic()
         .forEach(

@@ -1,7 +1,11 @@
 package io.quorumlog.coordinator.state;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -25,6 +29,39 @@ public record TopicOffsets(
           "%d partition indexes have %d offsets and %d leader epochs"
               .formatted(partitionIndexes.length, offsets.length, leaderEpochs.length));
     }
+  }
+
+  /** Returns one entry for each topic of {@code entries}, which has the same effect as they do. */
+  public static List<TopicOffsets> mergeByTopic(List<TopicOffsets> entries) {
+    return entries.size() < 2
+        ? entries
+        : groupByTopic(entries).stream().map(TopicOffsets::concatenateRows).toList();
+  }
+
+  /** Keeps the order of the topics, and of each topic's entries. */
+  static Collection<List<TopicOffsets>> groupByTopic(List<TopicOffsets> entries) {
+    Map<UUID, List<TopicOffsets>> entriesByTopic = new LinkedHashMap<>();
+    for (TopicOffsets entry : entries) {
+      entriesByTopic.computeIfAbsent(entry.topicId, _ -> new ArrayList<>(1)).add(entry);
+    }
+    return entriesByTopic.values();
+  }
+
+  /** Requires one or more entries of one topic. */
+  static TopicOffsets concatenateRows(List<TopicOffsets> entries) {
+    if (entries.size() == 1) {
+      return entries.getFirst();
+    }
+    var rows =
+        new Builder(
+            entries.getFirst().topicId,
+            entries.stream().mapToInt(entry -> entry.offsets.length).sum());
+    for (TopicOffsets entry : entries) {
+      for (int rowIndex = 0; rowIndex < entry.offsets.length; rowIndex++) {
+        entry.copyRow(rowIndex, rows);
+      }
+    }
+    return rows.build();
   }
 
   /**
@@ -52,11 +89,15 @@ public record TopicOffsets(
     var kept = new Builder(topicId, partitionIndexes.length);
     for (int rowIndex = 0; rowIndex < partitionIndexes.length; rowIndex++) {
       if (!removedIndexes.contains(partitionIndexes[rowIndex])) {
-        CommittedOffset row = getOffset(rowIndex);
-        kept.addOffset(partitionIndexes[rowIndex], row.offset(), row.leaderEpoch(), row.metadata());
+        copyRow(rowIndex, kept);
       }
     }
     return kept.build();
+  }
+
+  private void copyRow(int rowIndex, Builder target) {
+    CommittedOffset row = getOffset(rowIndex);
+    target.addOffset(partitionIndexes[rowIndex], row.offset(), row.leaderEpoch(), row.metadata());
   }
 
   CommittedOffset getOffset(int rowIndex) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.TransactionMarker;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,9 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GroupStoreTest {
   private static final UUID TOPIC_ID = new UUID(1, 1);
@@ -88,6 +93,44 @@ class GroupStoreTest {
     assertThat(store.getGroup("group").getMembership()).isEqualTo(stable.retainMembers(List.of()));
   }
 
+  /** Release 0.8.0 stored the topic entries of a request as they came. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void appliesRecordWithManyTopicEntriesInLinearTime(boolean isPending, boolean repeatsTopic) {
+    int entryCount = 200_000;
+    List<TopicOffsets> entries = new ArrayList<>();
+    for (int index = 0; index < entryCount; index++) {
+      entries.add(
+          repeatsTopic
+              ? createOffsets(TOPIC_ID, index, index, "")
+              : createOffsets(new UUID(1, index), 1, index, ""));
+    }
+    entries.add(createOffsets(TOPIC_ID, 1, 77, "last"));
+    store.applyRecord(new GroupRecord.AddPendingOffsets("group", 8, 1, entries), 0);
+    GroupStore restored =
+        GroupStore.decodeCheckpoint(store.captureCheckpoint(FeatureLevels.LATEST).get());
+
+    if (isPending) {
+      restored.applyRecord(new GroupRecord.AddPendingOffsets("group", 9, 1, entries), 1);
+      restored.getGroup("group").endTransaction(new TransactionMarker(9, (short) 0, 1, true));
+    } else {
+      restored.applyRecord(new GroupRecord.CommitOffsets("group", entries), 1);
+    }
+
+    StoredGroup group = restored.getGroup("group");
+    assertThat(group.countOffsets()).isEqualTo(entryCount);
+    assertThat(group.getOffset(TOPIC_ID, 1)).isEqualTo(new CommittedOffset(77, 0, "last"));
+    assertThat(group.collectUnstablePartitions()).isEqualTo(PartitionSet.EMPTY);
+  }
+
+  private static TopicOffsets createOffsets(
+      UUID topicId, int partitionIndex, long offset, String metadata) {
+    var builder = new TopicOffsets.Builder(topicId, 1);
+    builder.addOffset(partitionIndex, offset, 0, metadata);
+    return builder.build();
+  }
+
   private void removeMembers(String... memberIds) {
     for (String memberId : memberIds) {
       store.applyRecord(new GroupRecord.RemoveClassicMembers("group", List.of(memberId)), 0);
@@ -95,8 +138,7 @@ class GroupStoreTest {
   }
 
   private void commitOffset(int partitionIndex, long offset, String metadata) {
-    var builder = new TopicOffsets.Builder(TOPIC_ID, 1);
-    builder.addOffset(partitionIndex, offset, 0, metadata);
-    store.applyRecord(new GroupRecord.CommitOffsets("group", List.of(builder.build())), 0);
+    TopicOffsets offsets = createOffsets(TOPIC_ID, partitionIndex, offset, metadata);
+    store.applyRecord(new GroupRecord.CommitOffsets("group", List.of(offsets)), 0);
   }
 }
