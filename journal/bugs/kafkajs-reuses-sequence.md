@@ -38,6 +38,8 @@ With `compression.type=zstd` and `LogAppendTime`, the same three runs lost nothi
 Refusing the batch was rejected without being built. KafkaJS never raises its epoch, so it would repeat the number for ever once it has given up the stored batch.
 A refusal also rolls back the request's other partitions, so two sends could block each other. Nor can the batch wait for the retry, because the client holds a lock per broker.
 
+[A later fix](restarted-sequence-is-acknowledged.md) compares the batches of all clients but Java, and identifies KafkaJS by its batch header too.
+
 **Still open.**
 
 - The client retries the displaced batch with a new number, so it is stored twice. It cannot be told from a new batch with equal records.

@@ -77,8 +77,8 @@ def check_retries_get_original_offset(history):
     """check_acknowledged_records_survive compares the offsets. This checks the errors that a batch without a gap must not get."""
     for write in history["write"]:
         if hasattr(write, "later_batch_count"):
-            is_forgotten = write.error_code == DUPLICATE_SEQUENCE_NUMBER and write.later_batch_count < REMEMBERED_BATCH_COUNT
-            yield str(write) if is_forgotten or write.error_code in (OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID) else None
+            is_forgotten = write.error_code == OUT_OF_ORDER_SEQUENCE_NUMBER and write.later_batch_count < REMEMBERED_BATCH_COUNT
+            yield str(write) if is_forgotten or write.error_code in (DUPLICATE_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID) else None
 
 
 def check_backlog_reads_match_final_log(history):

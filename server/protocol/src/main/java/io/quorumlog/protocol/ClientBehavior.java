@@ -55,6 +55,14 @@ public enum ClientBehavior {
     return this == KAFKAJS && (producerEpoch == 0 || isTransactional);
   }
 
+  /**
+   * Whether a producer is known never to give two batches of one epoch the same sequence number.
+   * Only then do sequence numbers alone prove that a batch is stored.
+   */
+  public boolean hasUniqueSequences() {
+    return this == JAVA;
+  }
+
   /** Whether the producer repeats all batches of a request if one is refused. */
   public boolean repeatsWholeRequest() {
     return this == KAFKAJS;

@@ -5,6 +5,7 @@ import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.RemoteSummary;
 import java.util.Set;
@@ -171,13 +172,13 @@ public interface Replica {
     }
 
     /**
-     * Called for a batch that has the sequence numbers of the stored one at {@code storedOffset}.
-     * Returns false if it is that batch's duplicate. With true, this append ends without a result:
-     * the caller compares the records, and may then append the batch again.
+     * Called for a batch that has the sequence numbers of the {@code stored} one. Returns false if
+     * it is that batch's duplicate. With true, this append ends without a result: the caller
+     * compares the records, and may then append the batch again.
      *
      * @param batch valid only during the call
      */
-    default boolean startComparison(ByteBuf batch, long storedOffset) {
+    default boolean startComparison(ByteBuf batch, PartitionLog.SequenceCheck.Duplicate stored) {
       return false;
     }
 

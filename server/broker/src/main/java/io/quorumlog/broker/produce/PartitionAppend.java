@@ -8,6 +8,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -68,7 +69,7 @@ final class PartitionAppend implements Replica.AppendCallback {
   /** Set if the producer may have given the batch's sequence numbers to another batch before. */
   RetryComparisons.@Nullable Comparison comparison;
 
-  private boolean usesLogAppendTime;
+  boolean usesLogAppendTime;
 
   /** The result unless the leader finds that the batch is a duplicate. */
   private @Nullable Refusal pendingRefusal;
@@ -132,6 +133,19 @@ final class PartitionAppend implements Replica.AppendCallback {
   void refuseBatch(Errors error, @Nullable String message) {
     errorMessage = message;
     completeAppend(error, -1, -1);
+  }
+
+  /**
+   * Refuses a batch whose sequence numbers are in the log, but whose records may not be. No retry
+   * can change that, so the error is final at once.
+   */
+  void refuseUnprovenDuplicate() {
+    errorMessage =
+        "a stored batch also has baseSequence=%d, and may have other records"
+            .formatted(baseSequence);
+    error = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+    request.lastError = error;
+    request.finalRefusals.reportResult(this);
   }
 
   /**
@@ -201,8 +215,8 @@ final class PartitionAppend implements Replica.AppendCallback {
   }
 
   @Override
-  public boolean startComparison(ByteBuf batch, long storedOffset) {
-    return comparison != null && comparison.startComparison(batch, storedOffset);
+  public boolean startComparison(ByteBuf batch, SequenceCheck.Duplicate stored) {
+    return comparison != null && comparison.startComparison(batch, stored);
   }
 
   @Override
@@ -212,6 +226,11 @@ final class PartitionAppend implements Replica.AppendCallback {
 
   @Override
   public void completeAppend(Errors error, long baseOffset, long maxTimestampMillis) {
+    if (error == Errors.DUPLICATE_SEQUENCE_NUMBER && comparison != null) {
+      // The original's offset is unknown, so its records cannot be compared.
+      refuseUnprovenDuplicate();
+      return;
+    }
     if (pendingRefusal != null && error == pendingRefusal.cause().error()) {
       errorMessage = pendingRefusal.cause().message();
       recordErrors = pendingRefusal.recordErrors();

@@ -25,7 +25,7 @@ enum RecordComparison {
   /** Decodes {@code batch} only if {@code isDecodable}, which bounds the codec's memory. */
   static RecordComparison compareBatches(
       ByteBuf batch, ByteBuf stored, BooleanSupplier isDecodable) {
-    if (slicePayload(batch).equals(slicePayload(stored))) {
+    if (haveEqualPayloads(batch, stored)) {
       return EQUAL;
     }
     if (!isDecodable.getAsBoolean()) {
@@ -50,6 +50,10 @@ enum RecordComparison {
     } catch (IOException | RuntimeException | LinkageError _) {
       return UNREADABLE;
     }
+  }
+
+  static boolean haveEqualPayloads(ByteBuf batch, ByteBuf stored) {
+    return slicePayload(batch).equals(slicePayload(stored));
   }
 
   private static ByteBuf slicePayload(ByteBuf batch) {

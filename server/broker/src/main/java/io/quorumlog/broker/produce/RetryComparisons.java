@@ -5,10 +5,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.PartitionLog.SequenceCheck;
 import io.quorumlog.storage.ReadableLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -20,12 +22,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a retry from a new batch that has the sequence numbers of a stored one, by their records.
  *
- * <p>After any error, KafkaJS gives the sequence numbers of all batches of the request to the next
- * ones that it sends. As duplicates, those would be acknowledged and lost. They are stored instead:
- * after a refusal, the client would use the same numbers again.
+ * <p>Clients restart or rewind their sequences, by design or by a defect. As duplicates, such
+ * batches would be acknowledged and lost. So a batch gets the stored one's offset only if their
+ * records are equal. If the stored records cannot be read, the producer's timestamp, which the log
+ * keeps with the sequence numbers, must be equal instead. Any other batch gets a sequence error,
+ * which is right both for new records and for a retry that an interceptor has changed.
  *
- * <p>A batch that may be either gets a sequence error: if the stored records have been removed, or
- * if it differs and is transactional, because Sarama's interceptors may have changed a retry.
+ * <p>After any error, KafkaJS gives the sequence numbers of all batches of the request to the next
+ * ones that it sends. Outside a transaction those are stored: after a refusal, the client would use
+ * the same numbers again.
  */
 final class RetryComparisons {
   /** Charged for each batch, so that the byte limit also bounds the count. */
@@ -35,15 +40,17 @@ final class RetryComparisons {
   final class Comparison {
     final Set<Long> differentBatchOffsets = new HashSet<>();
     private final PartitionAppend append;
+    private final boolean isFromKafkaJs;
     private long equalBatchOffset = -1;
 
-    private Comparison(PartitionAppend append) {
+    private Comparison(PartitionAppend append, boolean isFromKafkaJs) {
       this.append = append;
+      this.isFromKafkaJs = isFromKafkaJs;
     }
 
     /** Implements {@link Replica.AppendCallback#startComparison}. */
-    boolean startComparison(ByteBuf batch, long storedOffset) {
-      if (storedOffset == equalBatchOffset) {
+    boolean startComparison(ByteBuf batch, SequenceCheck.Duplicate stored) {
+      if (stored.baseOffset() == equalBatchOffset || hasEqualBytesInMemory(batch, stored)) {
         return false;
       }
       if (!limit.admitBatch(append.request)) {
@@ -54,15 +61,34 @@ final class RetryComparisons {
         return true;
       }
       limit.addBytes(batch.readableBytes() + OVERHEAD_BYTES);
-      tasks.addLast(new Task(this, ByteBuffer.wrap(ByteBufUtil.getBytes(batch)), storedOffset));
+      tasks.addLast(new Task(this, ByteBuffer.wrap(ByteBufUtil.getBytes(batch)), stored));
       if (tasks.size() == 1) {
         scheduleFirstTask();
       }
       return true;
     }
+
+    /** Recognizes the usual retry after a leader change without a wait in the queue. */
+    private boolean hasEqualBytesInMemory(ByteBuf batch, SequenceCheck.Duplicate stored) {
+      Replica leader = findUnchangedLeader(append);
+      if (leader == null || stored.baseOffset() < leader.getLog().getStartOffset()) {
+        return false;
+      }
+      LogSlice slice = leader.getLog().readFromMemory(stored.baseOffset(), stored.endOffset(), 1);
+      return slice != null
+          && slice.getSizeBytes() == batch.readableBytes()
+          && RecordComparison.haveEqualPayloads(batch.slice(), copyAndRelease(slice));
+    }
   }
 
-  private record Task(Comparison comparison, ByteBuffer batch, long storedOffset) {}
+  private record Task(Comparison comparison, ByteBuffer batch, SequenceCheck.Duplicate stored) {
+    /** Returns whether the batch's header shows that it is a retry. KafkaJS stamps each attempt. */
+    boolean hasStoredTimestamp() {
+      return !comparison.isFromKafkaJs
+          && !comparison.append.usesLogAppendTime
+          && batch.getLong(BatchHeader.MAX_TIMESTAMP) == stored.maxTimestampMillis();
+    }
+  }
 
   private final BrokerServices services;
   private final LeaderLookup leaders;
@@ -84,21 +110,24 @@ final class RetryComparisons {
 
   /** Returns null if the sequence numbers of {@code append} suffice to recognize a retry. */
   @Nullable Comparison createComparison(PartitionAppend append, ByteBuffer batch) {
-    return append.producerId >= 0
-            && append
-                .request
-                .context
-                .getClientBehavior()
-                .reusesSequences(append.producerEpoch, append.isTransactional)
-            && !lacksOnlyMaxTimestamp(batch)
-        ? new Comparison(append)
-        : null;
+    ClientBehavior client = append.request.context.getClientBehavior();
+    if (append.producerId < 0 || client.hasUniqueSequences()) {
+      return null;
+    }
+    return new Comparison(
+        append,
+        client.reusesSequences(append.producerEpoch, append.isTransactional)
+            && hasKafkaJsHeader(batch));
   }
 
-  /** Sarama sends such batches, and KafkaJS does not. Sarama's interceptors may change a retry. */
-  private static boolean lacksOnlyMaxTimestamp(ByteBuffer batch) {
-    return batch.getLong(BatchHeader.MAX_TIMESTAMP) < 0
-        && batch.getLong(BatchHeader.BASE_TIMESTAMP) >= 0;
+  /**
+   * Java 2.1 to 2.3 and aiokafka, whose requests are like those of KafkaJS, set the leader epoch to
+   * -1. Older releases of Sarama set the first timestamp, but not the maximum.
+   */
+  private static boolean hasKafkaJsHeader(ByteBuffer batch) {
+    return batch.getInt(BatchHeader.LEADER_EPOCH) == 0
+        && (batch.getLong(BatchHeader.MAX_TIMESTAMP) >= 0
+            || batch.getLong(BatchHeader.BASE_TIMESTAMP) < 0);
   }
 
   private void scheduleFirstTask() {
@@ -114,8 +143,8 @@ final class RetryComparisons {
       return;
     }
     ReadableLog log = leader.getLog();
-    long fromOffset = Math.max(task.storedOffset(), log.getStartOffset());
-    long toOffset = task.storedOffset() + append.recordCount;
+    long fromOffset = Math.max(task.stored().baseOffset(), log.getStartOffset());
+    long toOffset = task.stored().endOffset();
     if (fromOffset >= toOffset) {
       finishTask(RecordComparison.REMOVED);
       return;
@@ -133,12 +162,17 @@ final class RetryComparisons {
       finishTask(slice == null ? RecordComparison.UNREADABLE : RecordComparison.REMOVED);
       return;
     }
-    ByteBuf stored = Unpooled.buffer(slice.getSizeBytes());
-    slice.writeTo(stored);
-    slice.release();
+    ByteBuf stored = copyAndRelease(slice);
     Task task = tasks.getFirst();
     boolean isValidated = task.comparison().append.getNewBatchError() == Errors.NONE;
     validators.compareRecords(task.batch(), isValidated, stored, this::finishTask);
+  }
+
+  private static ByteBuf copyAndRelease(LogSlice slice) {
+    ByteBuf copy = Unpooled.buffer(slice.getSizeBytes());
+    slice.writeTo(copy);
+    slice.release();
+    return copy;
   }
 
   private void finishTask(RecordComparison result) {
@@ -159,18 +193,20 @@ final class RetryComparisons {
       append.refuseBatch(Errors.NOT_LEADER_OR_FOLLOWER, null);
     } else if (append.request.isFinished()) {
       append.refuseBatch(Errors.REQUEST_TIMED_OUT, null);
+    } else if (result == RecordComparison.EQUAL
+        || (result != RecordComparison.DIFFERENT && task.hasStoredTimestamp())) {
+      comparison.equalBatchOffset = task.stored().baseOffset();
+      append.submitToLeader(leader, task.batch());
     } else if (result == RecordComparison.UNREADABLE) {
       append.refuseBatch(
           Errors.KAFKA_STORAGE_ERROR,
           "the batch at offset %d, which also has baseSequence=%d, is unreadable"
-              .formatted(task.storedOffset(), append.baseSequence));
+              .formatted(task.stored().baseOffset(), append.baseSequence));
     } else if (result == RecordComparison.REMOVED
-        || (result == RecordComparison.DIFFERENT && append.isTransactional)) {
-      append.refuseBatch(
-          Errors.OUT_OF_ORDER_SEQUENCE_NUMBER,
-          "the batch at offset %d also has baseSequence=%d, and may have other records: create a new producer"
-              .formatted(task.storedOffset(), append.baseSequence));
-    } else if (result == RecordComparison.DIFFERENT && append.request.lastError != Errors.NONE) {
+        || !comparison.isFromKafkaJs
+        || append.isTransactional) {
+      append.refuseUnprovenDuplicate();
+    } else if (append.request.lastError != Errors.NONE) {
       // KafkaJS repeats the whole request, so each attempt would store the batch again. It reads
       // only the first error of a response, which therefore must not differ.
       append.refuseBatch(
@@ -178,11 +214,7 @@ final class RetryComparisons {
           "baseSequence=%d is reused, and another batch of the request has failed"
               .formatted(append.baseSequence));
     } else {
-      if (result == RecordComparison.EQUAL) {
-        comparison.equalBatchOffset = task.storedOffset();
-      } else {
-        comparison.differentBatchOffsets.add(task.storedOffset());
-      }
+      comparison.differentBatchOffsets.add(task.stored().baseOffset());
       append.submitToLeader(leader, task.batch());
     }
   }

@@ -410,7 +410,7 @@ public final class LeaderState implements PartitionLeader {
       case PartitionLog.SequenceCheck.NotInMemory _ -> checkSequenceOnDisk(batch, callback);
       case PartitionLog.SequenceCheck.Accepted _ -> appendNewBatch(batch, callback);
       case PartitionLog.SequenceCheck.Duplicate original -> {
-        if (callback.startComparison(batch, original.baseOffset())) {
+        if (callback.startComparison(batch, original)) {
           return;
         }
         if (isTransactional
@@ -426,7 +426,7 @@ public final class LeaderState implements PartitionLeader {
       case PartitionLog.SequenceCheck.OldDuplicate _ when isTransactional ->
           applySequenceCheck(new PartitionLog.SequenceCheck.OutOfOrder(), batch, callback);
       case PartitionLog.SequenceCheck.OldDuplicate _ -> {
-        // Clients take this as a success without an offset. Java would retry OUT_OF_ORDER for ever.
+        // Clients take this as a success, so the broker sends it only if sequences are unique.
         environment.runtime().countEvent("replication.old_duplicate_batch");
         WaitingRequests.failAppend(callback, Errors.DUPLICATE_SEQUENCE_NUMBER);
       }

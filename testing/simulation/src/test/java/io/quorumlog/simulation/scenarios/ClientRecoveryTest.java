@@ -115,6 +115,7 @@ class ClientRecoveryTest {
   @Test
   void answersRetryThatManyLaterBatchesHaveOvertaken() {
     var scenario = new Scenario();
+    scenario.client.announceSoftware("apache-kafka-java", "4.4.0");
     List<String> values = Scenario.createValues("once", 40);
     List<ProducerBatch> batches = createIdempotentBatches(scenario, values);
     assertThat(scenario.startProduce(1, batches.getFirst(), false).waitForResult().isSuccess())

@@ -127,7 +127,7 @@ class ProducerRetryTest {
     assertRenumberingStoresNoDuplicate(REQUEST_TIMEOUT_MILLIS + 5000);
   }
 
-  /** In version 11 no records are compared, so only the wait for the commit prevents the loss. */
+  /** In version 11 a reused sequence is refused, so only the wait for the commit stores both. */
   @ParameterizedTest
   @ValueSource(ints = {SequenceReuseTest.KAFKAJS_PRODUCE_VERSION, 11})
   void storesKafkaJsBatchesIfOutageIsShorterThanRequestTimeout(int version) {
@@ -292,6 +292,8 @@ class ProducerRetryTest {
     var records =
         MemoryRecords.withIdempotentRecords(
             Compression.NONE, 7, (short) producerEpoch, sequence, record);
+    // KafkaJS sends this leader epoch.
+    records.batches().iterator().next().setPartitionLeaderEpoch(0);
     var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(REQUEST_TIMEOUT_MILLIS);
     request
         .topicData()

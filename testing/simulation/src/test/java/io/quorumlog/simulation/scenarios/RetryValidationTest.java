@@ -78,6 +78,9 @@ class RetryValidationTest {
 
   @Test
   void reportsOversizedRetryBeforeLastFiveBatchesAsDuplicate() {
+    client.announceSoftware("apache-kafka-java", "4.4.0");
+    scenario.network.resetConnections(scenario.cluster.getClientMachine(), scenario.getMachine(1));
+    scenario.runForMillis(100);
     for (int sequence = 2; sequence < 10; sequence++) {
       assertThat(produceBatch(1, PRODUCER_ID, sequence).error()).isEqualTo(Errors.NONE);
     }

@@ -42,7 +42,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** KafkaJS gives the sequence numbers of a failed request to the next batches that it sends. */
+/**
+ * KafkaJS gives the sequence numbers of a failed request to the next batches that it sends. Other
+ * clients restart their sequences.
+ */
 class SequenceReuseTest {
   static final int KAFKAJS_PRODUCE_VERSION = 7;
 
@@ -60,6 +63,9 @@ class SequenceReuseTest {
   private short producerEpoch;
   private @Nullable String transactionalId;
   private long timestampMillis = 1;
+
+  /** The header field of each batch, which KafkaJS sets to 0. */
+  private int batchLeaderEpoch;
 
   @BeforeEach
   void prepareTopic() {
@@ -111,31 +117,78 @@ class SequenceReuseTest {
 
   /** Sarama applies its interceptors again at a retry. */
   @ParameterizedTest
-  @CsvSource({"1, 0", "-1, 1"})
-  void comparesNoBatchThatLacksOnlyItsMaxTimestamp(long firstTimestampMillis, long expectedOffset) {
+  @CsvSource({"1, -1", "-1, 1"})
+  void storesNoChangedBatchThatLacksOnlyItsMaxTimestamp(
+      long firstTimestampMillis, long expectedOffset) {
     for (byte attempt = 0; attempt < 2; attempt++) {
       Header[] headers = {new RecordHeader("span", new byte[] {attempt})};
       var record = new SimpleRecord(firstTimestampMillis, new byte[1], new byte[1], headers);
       var batch =
           MemoryRecords.withIdempotentRecords(compression, producerId, (short) 0, 0, record);
       batch.batches().iterator().next().setMaxTimestamp(TimestampType.CREATE_TIME, -1);
-      assertThat(waitForOffset(startProduce(batch))).isEqualTo(attempt == 0 ? 0 : expectedOffset);
+      assertThat(waitForFirstPartition(startProduce(batch)).baseOffset())
+          .isEqualTo(attempt == 0 ? 0 : expectedOffset);
     }
+    assertThat(scenario.getLog(1).getEndOffset()).isEqualTo(expectedOffset < 0 ? 1 : 2);
   }
 
   @Test
   void storesChangedRetryOfSaramaOnce() {
     client.setClientId("sarama");
     assertThat(produceBatch(0, "a=1")).isZero();
-    assertThat(produceBatch(0, "a=2")).isZero();
+    assertRefusesBatch(0, "a=2");
+    assertThat(produceBatch(0, "a=1")).isZero();
     deleteRecordsBefore(1);
-    assertThat(produceBatch(0, "a=3")).isZero();
+    assertRefusesBatch(0, "a=3");
+  }
+
+  /** Sarama restarts its sequence after a leader change, and franz-go after a purge. */
+  @ParameterizedTest
+  @CsvSource({"'', 3", "'', 20", "kgo, 3", "kgo, 20", "librdkafka, 3", "librdkafka, 20"})
+  void refusesNewRecordsWithRestartedSequenceAtOnce(String softwareName, int batchCount) {
+    client.setClientId("sarama");
+    if (!softwareName.isEmpty()) {
+      client.announceSoftware(softwareName, "1");
+    }
+    for (int sequence = 0; sequence < batchCount; sequence++) {
+      assertThat(produceBatch(sequence, "a=" + sequence)).isEqualTo(sequence);
+    }
+
+    assertThat(waitForError(startProduce(createBatch(0, "b=1"))))
+        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    assertThat(produceBatch(batchCount - 1, "a=" + (batchCount - 1))).isEqualTo(batchCount - 1);
+    assertThat(produceBatch(batchCount, "b=1")).isEqualTo(batchCount);
+  }
+
+  /** Java 2.1 to 2.3 and aiokafka differ from KafkaJS only in the batch's leader epoch. */
+  @Test
+  void storesNoChangedRetryOfOtherClientWithProduceVersionOfKafkaJs() {
+    batchLeaderEpoch = -1;
+    assertThat(produceBatch(0, "a=1")).isZero();
+
+    assertRefusesBatch(0, "a=2");
+  }
+
+  @Test
+  void recognizesRetryOfDeletedBatchByItsTimestampAtTheNextLeader() {
+    batchLeaderEpoch = -1;
+    MemoryRecords batch = createBatch(0, "a=1");
+    assertThat(waitForOffset(startProduce(batch))).isZero();
+    deleteRecordsBefore(1);
+    assertThat(waitForOffset(startProduce(batch))).isZero();
+    assertRefusesBatch(0, "b=1");
+    scenario.crashAndFence(1);
+    scenario.waitForLeaderOtherThan(1);
+    scenario.runForMillis(1000);
+
+    assertThat(waitForOffset(startProduce(batch))).isZero();
   }
 
   /** Sarama requests its producer id without a transaction timeout, and KafkaJS with one. */
   @ParameterizedTest
-  @CsvSource({"0, 0", "60000, 1"})
-  void comparesRetryOnlyIfInitProducerIdMayBeFromKafkaJs(int timeoutMillis, long expectedOffset) {
+  @CsvSource({"0, -1", "60000, 1"})
+  void storesChangedBatchOnlyIfInitProducerIdMayBeFromKafkaJs(
+      int timeoutMillis, long expectedOffset) {
     var request =
         new InitProducerIdRequestData()
             .setTransactionalId(null)
@@ -150,7 +203,9 @@ class SequenceReuseTest {
     producerEpoch = identity.producerEpoch();
 
     assertThat(produceBatch(0, "a=1")).isZero();
-    assertThat(produceBatch(0, "a=2")).isEqualTo(expectedOffset);
+    assertThat(waitForFirstPartition(startProduce(createBatch(0, "a=2"))).baseOffset())
+        .isEqualTo(expectedOffset);
+    assertThat(scenario.getLog(1).getEndOffset()).isEqualTo(expectedOffset < 0 ? 1 : 2);
   }
 
   @Test
@@ -411,6 +466,7 @@ class SequenceReuseTest {
   private Pending<Outcome<ProduceResponseData>> startProduce(MemoryRecords... batches) {
     var topic = new ProduceRequestData.TopicProduceData().setName(topicName);
     for (int index = 0; index < batches.length; index++) {
+      batches[index].batches().forEach(batch -> batch.setPartitionLeaderEpoch(batchLeaderEpoch));
       topic
           .partitionData()
           .add(
