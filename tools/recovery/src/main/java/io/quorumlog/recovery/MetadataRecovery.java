@@ -1,13 +1,10 @@
 package io.quorumlog.recovery;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
-import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataSnapshots;
-import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.raft.cluster.VoterSet;
@@ -18,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,14 +26,15 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
  * Builds one metadata image from the inventories of a stopped cluster. It starts from the latest
- * metadata log, the <em>base</em>, adds the {@link LostTopics}, fences every broker, and gives each
- * partition a {@link PartitionPlan}. It holds the images of two nodes at a time.
+ * metadata log, the <em>base</em>, and adds what the other {@link MetadataHistories} and the
+ * partition logs show: the {@link LostTopics}, a {@link RetentionMerge} for each topic, the {@link
+ * RecoveredBrokers}, and a {@link PartitionPlan} for each partition. It holds one image for each
+ * history, and that of one more node.
  */
 public final class MetadataRecovery {
   /**
@@ -62,16 +61,12 @@ public final class MetadataRecovery {
   private final Request request;
   private final Consumer<String> onWarning;
   private final NodeInventory base;
-  private final ClusterImage baseImage;
-  private final LostTopics lostTopics;
+  private final MetadataHistories histories = new MetadataHistories();
+  private final LostTopics lostTopics = new LostTopics(histories);
+  private final RecoveredBrokers brokers = new RecoveredBrokers();
   private final Map<PartitionId, NavigableMap<Integer, LogInventory>> logsByPartition =
       new HashMap<>();
-  private final Map<Integer, UUID> directoryIdsByNodeId = new HashMap<>();
   private final SortedSet<Integer> absentIds = new TreeSet<>();
-  private final SortedSet<Integer> divergedIds = new TreeSet<>();
-
-  /** The partitions that a diverged log assigns to a broker without an inventory. */
-  private final Set<PartitionId> unaccountedPartitions = new HashSet<>();
 
   private EpochHistory history;
   private VoterSet voters;
@@ -85,12 +80,8 @@ public final class MetadataRecovery {
     this.request = request;
     this.onWarning = onWarning;
     this.base = base;
-    baseImage = base.decodeImage();
-    lostTopics = new LostTopics(baseImage);
     history = base.metadata().history();
     voters = Objects.requireNonNull(base.metadata().voters());
-    absentIds.addAll(request.brokerIds());
-    baseImage.getBrokers().forEach(broker -> absentIds.add(broker.brokerId()));
   }
 
   /**
@@ -101,23 +92,25 @@ public final class MetadataRecovery {
   public static RecoveredImage buildImage(
       Request request, InventoryReader reader, Consumer<String> onWarning) throws IOException {
     SortedSet<Integer> nodeIds = new TreeSet<>(request.inventoryIds());
-    NodeInventory base = null;
+    Map<Integer, LogPosition> positionsByNodeId = new HashMap<>();
     for (int nodeId : nodeIds) {
       NodeInventory inventory = reader.readInventory(nodeId);
-      if (inventory.clusterId() != null
-          && inventory.metadata().voters() != null
-          && (base == null
-              || inventory.metadata().position().compareTo(base.metadata().position()) > 0)) {
-        base = inventory;
+      if (inventory.clusterId() != null && inventory.metadata().voters() != null) {
+        positionsByNodeId.put(nodeId, inventory.metadata().position());
       }
     }
-    if (base == null) {
+    if (positionsByNodeId.isEmpty()) {
       throw new StartupException(
           "none of the inventories of nodes %s has a readable metadata log: add that of a controller or of its backup"
               .formatted(nodeIds));
     }
+    List<Integer> orderedIds = new ArrayList<>(nodeIds);
+    orderedIds.sort(
+        Comparator.comparing(
+            positionsByNodeId::get, Comparator.nullsLast(Comparator.<LogPosition>reverseOrder())));
+    NodeInventory base = reader.readInventory(orderedIds.getFirst());
     var recovery = new MetadataRecovery(request, base, onWarning);
-    for (int nodeId : nodeIds) {
+    for (int nodeId : orderedIds) {
       recovery.addInventory(reader.readInventory(nodeId));
     }
     recovery.checkBrokers();
@@ -132,27 +125,14 @@ public final class MetadataRecovery {
               .formatted(
                   nodeId, inventory.clusterId(), base.identity().nodeId(), base.clusterId()));
     }
-    directoryIdsByNodeId.put(nodeId, inventory.identity().directoryId());
     ClusterImage image = inventory.decodeImage();
     raiseCounters(inventory, image);
-    // Restored controllers can repeat a Raft epoch, and below feature level 7 an epoch has no id.
-    boolean precedesBase =
-        !base.metadata().history().contradictsSnapshot(inventory.metadata())
-            && image.getLastBrokerEpoch() <= baseImage.getLastBrokerEpoch();
-    if (!precedesBase) {
-      divergedIds.add(nodeId);
-      image.getBrokers().forEach(broker -> absentIds.add(broker.brokerId()));
-    }
+    histories.addInventory(inventory, image);
+    brokers.addInventory(inventory, image);
     for (LogInventory log : inventory.logs()) {
       logsByPartition.computeIfAbsent(log.partitionId(), _ -> new TreeMap<>()).put(nodeId, log);
       leaderEpoch = Math.max(leaderEpoch, log.getLatestEpoch());
-      lostTopics.addLog(log, image, precedesBase);
-      PartitionState state = image.getPartition(log.partitionId());
-      if (!precedesBase
-          && state != null
-          && !Arrays.stream(state.replicas()).allMatch(request.inventoryIds()::contains)) {
-        unaccountedPartitions.add(log.partitionId());
-      }
+      lostTopics.addLog(nodeId, log, image);
     }
   }
 
@@ -175,7 +155,11 @@ public final class MetadataRecovery {
   }
 
   private void checkBrokers() {
-    absentIds.removeAll(directoryIdsByNodeId.keySet());
+    absentIds.addAll(request.brokerIds());
+    for (ClusterImage image : histories.listImages()) {
+      image.getBrokers().forEach(broker -> absentIds.add(broker.brokerId()));
+    }
+    absentIds.removeAll(request.inventoryIds());
     List<Integer> missingIds =
         absentIds.stream().filter(brokerId -> !request.waivedIds().contains(brokerId)).toList();
     if (!missingIds.isEmpty()) {
@@ -185,6 +169,11 @@ public final class MetadataRecovery {
                   missingIds,
                   missingIds.stream().map(String::valueOf).collect(Collectors.joining(","))));
     }
+    List<Integer> divergedIds =
+        request.inventoryIds().stream()
+            .filter(nodeId -> !histories.isInHistory(nodeId, histories.getBase()))
+            .sorted()
+            .toList();
     if (!divergedIds.isEmpty()) {
       onWarning.accept(
           "The metadata logs of nodes %s diverge from that of node %d, whose settings, users, ACLs and quotas the image has. Compare them with `quorumlog dump snapshot --replay` before you start a broker"
@@ -193,12 +182,14 @@ public final class MetadataRecovery {
   }
 
   private Snapshot buildSnapshot() {
-    ClusterImage image = baseImage;
+    ClusterImage image = histories.getBase().image();
     if (featureLevel > image.getFeatures().level()) {
       image = applyRecords(image, List.of(new MetadataRecord.SetFeatureLevel(featureLevel)));
     }
+    image = applyRecords(image, lostTopics.planDeletions(absentIds, onWarning));
     image =
         lostTopics.restoreTopics(image, partitionId -> getLogs(partitionId).keySet(), onWarning);
+    image = applyRecords(image, planSettings(image));
     image = applyRecords(image, planRestart(image));
     var position =
         new LogPosition(
@@ -210,36 +201,50 @@ public final class MetadataRecovery {
         position, history.extendTo(position), voters, MetadataSnapshots.encode(image));
   }
 
+  private List<MetadataRecord> planSettings(ClusterImage image) {
+    List<MetadataRecord> records = new ArrayList<>();
+    for (TopicImage topic : image.getTopics()) {
+      List<TopicImage> versions =
+          histories.listImages().stream()
+              .map(head -> head.getTopic(topic.getId()))
+              .filter(Objects::nonNull)
+              .toList();
+      Map<String, String> overrides =
+          RetentionMerge.mergeOverrides(
+              topic.getConfig(), versions.stream().map(TopicImage::getConfig).toList());
+      if (!overrides.equals(topic.getConfig().overrides())) {
+        records.add(new MetadataRecord.SetTopicConfig(topic.getId(), overrides));
+      }
+      if (versions.stream().anyMatch(other -> !other.getConfig().overrides().equals(overrides))) {
+        onWarning.accept(
+            "The metadata logs disagree on the settings of topic %s. It gets %s, which keep every record that any of them keeps"
+                .formatted(topic.getName(), overrides));
+      }
+      if (!topic.isPinned() && versions.stream().anyMatch(TopicImage::isPinned)) {
+        records.add(new MetadataRecord.PinTopic(topic.getId()));
+      }
+    }
+    return records;
+  }
+
   private List<MetadataRecord> planRestart(ClusterImage image) {
     int newLeaderEpoch = Math.addExact(leaderEpoch, EPOCH_MARGIN);
+    long lastBrokerEpoch = brokerEpoch + EPOCH_MARGIN;
     List<MetadataRecord> records = new ArrayList<>();
-    records.add(new MetadataRecord.SkipEpochs(newLeaderEpoch, brokerEpoch + EPOCH_MARGIN));
-    Set<Integer> replacedIds = new HashSet<>();
-    for (BrokerRegistration broker : image.getBrokers()) {
-      UUID directoryId = directoryIdsByNodeId.getOrDefault(broker.brokerId(), broker.directoryId());
-      if (!directoryId.equals(broker.directoryId())) {
-        replacedIds.add(broker.brokerId());
-        if (featureLevel >= FeatureLevels.RECORDS_HANDOVERS) {
-          records.add(new MetadataRecord.DetachProcess(broker.brokerId()));
-        }
-      }
-      records.add(planFencing(broker, directoryId));
-    }
+    records.add(new MetadataRecord.SkipEpochs(newLeaderEpoch, lastBrokerEpoch));
+    var planner = new PartitionPlanner(image, histories, brokers, absentIds);
+    Set<Integer> replicaIds = new HashSet<>();
     List<RecoveryState> states = new ArrayList<>();
     List<String> divergedNames = new ArrayList<>();
     List<String> blockedNames = new ArrayList<>();
     for (TopicImage topic : image.getTopics()) {
       for (int index = 0; index < topic.getPartitionCount(); index++) {
         var partitionId = new PartitionId(topic.getId(), index);
-        NavigableMap<Integer, LogInventory> logs = new TreeMap<>(getLogs(partitionId));
-        Arrays.stream(topic.getPartition(index).replicas())
-            .filter(directoryIdsByNodeId::containsKey)
-            .forEach(brokerId -> logs.putIfAbsent(brokerId, LogInventory.createEmpty(partitionId)));
-        PartitionPlan plan =
-            PartitionPlan.planPartition(image, partitionId, logs, absentIds, replacedIds);
+        PartitionPlan plan = planner.planPartition(partitionId, getLogs(partitionId));
         records.add(plan.change());
+        Arrays.stream(plan.change().replicas()).forEach(replicaIds::add);
         int uncleanEpoch = image.getRecoveryStates().getState(partitionId).uncleanLeaderEpoch();
-        if (plan.endsOtherHistories() || unaccountedPartitions.contains(partitionId)) {
+        if (plan.endsOtherHistories()) {
           uncleanEpoch = newLeaderEpoch;
           divergedNames.add(topic.getName() + "-" + index);
         }
@@ -250,6 +255,7 @@ public final class MetadataRecovery {
       }
     }
     records.add(new MetadataRecord.SetRecoveryStates(states));
+    records.addAll(brokers.planRegistrations(image, replicaIds, lastBrokerEpoch));
     reportPartitions(
         divergedNames,
         "may have logs that differ from the chosen one, whose brokers will keep the records that it lacks");
@@ -257,22 +263,6 @@ public final class MetadataRecovery {
         blockedNames,
         "have an absent broker or no complete, intact log, and will wait for that broker or for `quorumlog recover`");
     return records;
-  }
-
-  /** The new process is compared with the inventoried directory, whose logs the plans rely on. */
-  private static MetadataRecord planFencing(BrokerRegistration broker, UUID directoryId) {
-    return new MetadataRecord.RegisterBroker(
-        new BrokerRegistration(
-            broker.brokerId(),
-            broker.brokerEpoch(),
-            broker.incarnationId(),
-            directoryId,
-            broker.clientEndpoints(),
-            broker.internalEndpoint(),
-            broker.rack(),
-            BrokerRegistration.State.FENCED,
-            directoryId.equals(broker.directoryId()) ? broker.walPosition() : 0,
-            broker.rolledBack()));
   }
 
   private void reportPartitions(List<String> names, String description) {
