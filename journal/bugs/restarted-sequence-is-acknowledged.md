@@ -26,6 +26,9 @@ neither KafkaJS nor Sarama repeats a batch byte for byte.
 **Cost.** A retry of a stored batch is compared in memory, or else waits for a read and a worker. These now get a sequence error, although the batch is stored once: a retry that an interceptor has changed,
 a retry with a new timestamp or `LogAppendTime` whose original is already removed, and a retry before the last five batches of any client but Java 2.4 or later. The last is Kafka's answer.
 
+**Wrong guess:** that the original of a retry is almost never removed. In 3 of 40 simulated runs it was, and the simulated producer, which gave each attempt a new timestamp, made no progress.
+No broker can tell such a retry from a new batch without a digest of every batch's records, so that producer now keeps its timestamp, as Java and librdkafka do.
+
 **What remains.** A new batch is still taken for a retry if it has the sequence numbers and the records of a recent batch, or that batch's numbers and millisecond after its removal.
 
 **Test.** `SequenceReuseTest.refusesNewRecordsWithRestartedSequenceAtOnce`, and the two tests after it.

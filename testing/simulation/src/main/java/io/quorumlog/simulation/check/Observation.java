@@ -70,7 +70,7 @@ public sealed interface Observation {
   /** From {@code timeNanos} on, {@code setting} replaces the topic's earlier one. */
   record CleanupChanged(CleanupConfigured setting, long timeNanos) implements Observation {}
 
-  /** An attempt to produce. Its records carry the timestamp of {@code sendNanos}. */
+  /** An attempt to produce. Its records carry no earlier timestamp than the first attempt. */
   record BatchSent(TopicPartition partition, List<String> values, int sizeBytes, long sendNanos)
       implements Observation {}
 

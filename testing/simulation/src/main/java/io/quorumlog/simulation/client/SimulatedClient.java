@@ -7,7 +7,9 @@ import io.quorumlog.simulation.check.History;
 import io.quorumlog.simulation.check.Observation;
 import io.quorumlog.simulation.check.Observation.StoredRecord;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,6 +47,9 @@ public final class SimulatedClient {
   private final SimulatedEventLoop loop;
   private final BrokerConnections connections;
 
+  /** As in Java and librdkafka, the retry of an idempotent batch has its original timestamp. */
+  private final Map<ProducerBatch, Long> timestampsByBatch = new HashMap<>();
+
   public SimulatedClient(
       Simulator simulator,
       History history,
@@ -69,7 +74,12 @@ public final class SimulatedClient {
   /** Reports the base offset. {@code retried} says whether {@code batch} has been sent before. */
   public void produceBatch(
       int brokerId, ProducerBatch batch, boolean retried, Consumer<Outcome<Long>> callback) {
-    MemoryRecords records = batch.encode(loop.getWallClockMillis());
+    long nowMillis = loop.getWallClockMillis();
+    MemoryRecords records =
+        batch.encode(
+            batch.firstSequence() == null
+                ? nowMillis
+                : timestampsByBatch.computeIfAbsent(batch, _ -> nowMillis));
     history.recordObservation(
         new Observation.BatchSent(
             batch.partition(), batch.values(), records.sizeInBytes(), simulator.getNanos()));
