@@ -17,10 +17,10 @@ Its real outcome is unknown. Hiding committed records is a loss that the operato
 | Write the previous marker before each transaction that does not follow it directly | Built. It costs up to one marker per transaction and partition, and no round trip. The cost was not measured |
 
 The leader compares that number with a commit marker's, and with a new verification before it continues the transaction. It does so only for a transaction that began before an unclean election.
-That needs no feature level: a transaction from an earlier release, which lacks the marker, can be aborted wrongly only by such an election.
+That had no feature level at first, and so [aborted a transaction of an earlier release](recover-aborted-committed-transaction.md).
 
-**Open.** No marker precedes an id's first transaction, because its records would then not start at offset 0. So the leader cannot tell its protocol, and takes a commit marker of the next epoch for its own, as it is in version 2.
-That needs a first transaction that is aborted, a restart, and a second one whose records are lost while its marker is pending.
+**Fix, for an id's first transaction.** No marker precedes it, because its records would then not start at offset 0. So the leader could not tell its protocol, and took a commit marker of the next epoch for its own, as it is in version 2.
+That needed a first transaction that is aborted, a restart, and a second one whose records are lost while its marker is pending. At level 9, the coordinator names the epoch of the batches that it commits.
 
-**Tests.** Both `laterCommit...` tests of `TransactionReplicaTest` failed before their fixes. `ongoingTransactionSurvivesUncleanElection` checks that nothing else is aborted, and the open case is expected to fail.
+**Tests.** Both `laterCommit...` tests of `TransactionReplicaTest` failed before their fixes. `ongoingTransactionSurvivesUncleanElection` checks that nothing else is aborted, and `commitOfRestartedProducerWhoseBatchesAreLostExcludesItsFirstTransaction` failed before the last fix.
 `spec/markers.pml` fails without the additional marker, and without the new verification.

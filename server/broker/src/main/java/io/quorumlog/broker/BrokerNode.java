@@ -190,7 +190,8 @@ public final class BrokerNode implements Node {
             PartitionApis.createBindings(
                 services,
                 new ProducerIdHandler(producerIds, coordinator::initTransactionalProducer),
-                coordinator.getTransactionVerifier()));
+                coordinator.getTransactionVerifier(),
+                coordinator.getForcedAborts()));
     coordinator
         .getApiBindings()
         .forEach(binding -> bindings.add(services.loadMeter().observeGroups(binding)));

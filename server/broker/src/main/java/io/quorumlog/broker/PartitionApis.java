@@ -9,6 +9,7 @@ import io.quorumlog.broker.offsets.ListOffsetsHandler;
 import io.quorumlog.broker.produce.ProduceHandler;
 import io.quorumlog.broker.produce.ProducerIdHandler;
 import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.coordinator.transaction.ForcedAborts;
 import io.quorumlog.coordinator.transaction.TransactionVerifier;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.ResponseWorker;
@@ -19,7 +20,10 @@ final class PartitionApis {
   private PartitionApis() {}
 
   static List<ApiBinding<?>> createBindings(
-      BrokerServices services, ProducerIdHandler producerIds, TransactionVerifier verifier) {
+      BrokerServices services,
+      ProducerIdHandler producerIds,
+      TransactionVerifier verifier,
+      ForcedAborts forcedAborts) {
     var worker = new ResponseWorker(services.loop(), "offset-requests");
     return List.of(
         new ProduceHandler(services, verifier).getApiBinding(),
@@ -29,6 +33,6 @@ final class PartitionApis {
         new EpochEndHandler(services, worker).getApiBinding(),
         new DeleteRecordsHandler(services, worker).getApiBinding(),
         new DescribeProducersHandler(services, worker).getApiBinding(),
-        new ForcedAbortHandler(services, worker).getApiBinding());
+        new ForcedAbortHandler(services, worker, forcedAborts).getApiBinding());
   }
 }

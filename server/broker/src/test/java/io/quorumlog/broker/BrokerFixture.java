@@ -28,6 +28,7 @@ import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.protocol.KafkaServer;
 import io.quorumlog.protocol.KafkaUuids;
 import io.quorumlog.replication.ClockRange;
+import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
@@ -146,7 +147,8 @@ final class BrokerFixture {
                             () ->
                                 callback.accept(
                                     new TransactionVerifier.Verification(
-                                        Errors.INVALID_PRODUCER_ID_MAPPING, 0))))),
+                                        Errors.INVALID_PRODUCER_ID_MAPPING, 0))),
+                    Replica::abortTransaction)),
             List.of(new ClientListener("PLAINTEXT", SecurityProtocol.PLAINTEXT, ENDPOINT)),
             new ClientSecurity(runtime, loop, settings, services.metadata()));
     applyRecords(

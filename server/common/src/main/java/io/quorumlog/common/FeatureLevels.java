@@ -88,6 +88,18 @@ public final class FeatureLevels {
   public static final int REPORTS_TRANSACTION_CAPACITY = 7;
 
   /**
+   * The lowest level at which every leader writes the previous marker before a transaction that
+   * shares its producer epoch, so that the absence of that marker proves a loss.
+   */
+  public static final int REPEATS_PREVIOUS_MARKER = 8;
+
+  /**
+   * The lowest level at which a transactional id records the unclean elections that it has seen,
+   * and a participant can ask the coordinators for a producer's transaction.
+   */
+  public static final int TRANSACTION_RECOVERY = 9;
+
+  /**
    * The lowest level at which this release runs. It reads the data of the lower levels, and its
    * first active controller raises such a cluster to this level after {@code quorumlog convert}.
    */

@@ -23,9 +23,11 @@ import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.partition.RunningClock;
 import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.coordinator.transaction.ForcedAborts;
 import io.quorumlog.coordinator.transaction.LeaderCall;
 import io.quorumlog.coordinator.transaction.LeaderCalls;
 import io.quorumlog.coordinator.transaction.LocalCallHandler;
+import io.quorumlog.coordinator.transaction.OrphanedTransactions;
 import io.quorumlog.coordinator.transaction.PartitionVerifier;
 import io.quorumlog.coordinator.transaction.TransactionEnvironment;
 import io.quorumlog.coordinator.transaction.TransactionStatistics;
@@ -77,6 +79,7 @@ public final class GroupCoordinator {
   private final LeaderCalls calls;
   private final LeaderCall.Handler callHandler;
   private final TransactionVerifier verifier;
+  private final OrphanedTransactions orphans;
   private final TransactionApis transactions;
   private final List<ApiBinding<?>> apiBindings;
 
@@ -126,6 +129,13 @@ public final class GroupCoordinator {
             settings.get(CoordinatorSettings.RETENTION_CHECK_INTERVAL));
     router = new GroupRouter(environment, replicas, settings.get(NodeSettings.NODE_ID));
     callHandler = new LocalCallHandler(router, replicas);
+    orphans =
+        new OrphanedTransactions(
+            environment.transactions(),
+            background.slices(),
+            router,
+            replicas,
+            settings.get(NodeSettings.NODE_ID));
     var batches = new BatchRunner(background.slices(), new ResponseWorker(loop, "group-response"));
     var discovery = new FindCoordinatorApi(metadata, metadataBarrier, replicas, batches);
     var classic = new ClassicGroupApis(router, batches, environment.groupLimits());
@@ -144,7 +154,8 @@ public final class GroupCoordinator {
         new TransactionApis(
             router, batches, metadata, settings.get(CoordinatorSettings.MAX_TRANSACTION_TIMEOUT));
     var transactionalCommits = new TxnOffsetCommitApi(router, batches, metadata, commits);
-    var transactionDescriptions = new TransactionDescriptionApis(router, batches, metadata, loop);
+    var transactionDescriptions =
+        new TransactionDescriptionApis(router, batches, metadata, metadataBarrier, loop);
     apiBindings =
         List.of(
             ApiBinding.of(FindCoordinatorRequestData.class, 0, 6, discovery::findCoordinator),
@@ -205,6 +216,10 @@ public final class GroupCoordinator {
   /** Handles an InitProducerId request that has a transactional id. */
   public void initTransactionalProducer(InitProducerIdRequestData request, RequestContext context) {
     transactions.initProducerId(request, context);
+  }
+
+  public ForcedAborts getForcedAborts() {
+    return orphans;
   }
 
   public TransactionVerifier getTransactionVerifier() {

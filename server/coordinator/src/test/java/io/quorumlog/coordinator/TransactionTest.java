@@ -5,10 +5,14 @@ import static io.quorumlog.coordinator.TransactionClient.startInstance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.ProducerIdentity;
 import io.quorumlog.coordinator.state.StoredTransaction;
 import io.quorumlog.coordinator.state.TransactionRecord;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.MemoryBudget;
 import java.time.Duration;
@@ -100,6 +104,111 @@ class TransactionTest {
 
     client.member.generation = generation;
     assertThat(client.sendOffset(6)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void refusesOffsetsOfPartitionThatMemberHasLostInItsCurrentEpoch() {
+    var members =
+        List.of(new ConsumerClient(fixture, "first"), new ConsumerClient(fixture, "second"));
+    ConsumerClient.convergeGroup(members);
+
+    for (ConsumerClient member : members) {
+      assertThat(sendOffsetAs(member))
+          .isEqualTo(
+              member.getFirstPartitionIndex() == 0 ? Errors.NONE : Errors.ILLEGAL_GENERATION);
+    }
+  }
+
+  @Test
+  void refusesOffsetsOfRegainedPartitionUntilMemberHasReportedIt() {
+    var member = new ConsumerClient(fixture, "first");
+    ConsumerClient.convergeGroup(List.of(member));
+    member.memberEpoch = 0;
+    member.owned = PartitionSet.EMPTY;
+    member.sendHeartbeat();
+    assertThat(member.getFirstPartitionIndex()).isZero();
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+
+    member.sendHeartbeat();
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.NONE);
+    fixture.failOver();
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void acceptsOffsetsOfTopicOutsideTheSubscription() {
+    fixture.createTopic("other", 1);
+    var member = new ConsumerClient(fixture, "first");
+    member.topicNames = List.of("other");
+    ConsumerClient.convergeGroup(List.of(member));
+
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.TRANSACTION_RECOVERY - 1, FeatureLevels.TRANSACTION_RECOVERY})
+  void issuesNewProducerIdAfterUncleanElection(int featureLevel) {
+    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(featureLevel));
+    client.commitTransaction(1);
+    electUncleanly();
+
+    TransactionClient successor = startInstance(fixture, "transfers", usesVersion2);
+
+    assertThat(successor.producer.producerId()).isNotEqualTo(client.producer.producerId());
+    fixture.failOver();
+    successor.commitTransaction(2);
+    assertThat(readStableOffset()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningInstanceCanOnlyEndItsOpenTransactionAfterUncleanElection(boolean isOpen) {
+    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST));
+    client.commitTransaction(1);
+    if (isOpen) {
+      client.sendOffset(2);
+    }
+    electUncleanly();
+    fixture.failOver();
+
+    assertThat(client.addGroup()).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(client.endTransaction(true))
+        .isEqualTo(isOpen ? Errors.NONE : Errors.PRODUCER_FENCED);
+    assertThat(readStableOffset()).isEqualTo(isOpen ? 2 : 1);
+    assertThat(client.addGroup()).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(client.initProducer()).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
+  void fencedInstanceStaysFencedAfterItsIdHasExpired() {
+    startInstance(fixture, "transfers", usesVersion2);
+    fixture.runForMillis(103_000);
+
+    assertThat(client.addGroup()).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
+    assertThat(client.initProducer()).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
+  void idDoesNotExpireEarlyAfterFailover() {
+    var slowFixture =
+        new CoordinatorFixture(
+            1,
+            Map.of(
+                "offsets.retention.check.interval.ms",
+                "30000",
+                "transactional.id.expiration.ms",
+                "27000"));
+    slowFixture.runForMillis(5000);
+    slowFixture.restartBroker(slowFixture.getFollowerId());
+    slowFixture.runForMillis(24_000);
+    TransactionClient idle = startInstance(slowFixture, "idle", usesVersion2);
+    slowFixture.runForMillis(2000);
+    slowFixture.failOver();
+
+    slowFixture.runForMillis(24_000);
+    assertThat(idle.describeTransaction().transactionState()).isEqualTo("Empty");
+    slowFixture.runForMillis(45_000);
+    assertThat(idle.addGroup()).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
   }
 
   /** KAFKA-17754. */
@@ -364,6 +473,51 @@ class TransactionTest {
         .containsExactly("transfers");
   }
 
+  @Test
+  void listsNoIdsWhileAnOffsetsPartitionHasNoLeader() {
+    // The broker learns of the change only from the barrier.
+    fixture.metadataCatchUp =
+        () ->
+            fixture.applyMetadata(
+                new MetadataRecord.ChangePartitions(
+                    fixture.getReplica(1).getPartitionId().topicId(),
+                    List.of(
+                        new MetadataRecord.PartitionChange(
+                            0, PartitionState.NO_LEADER, true, 0, 0b111, 0))));
+    fixture.targetBrokerId = 2;
+
+    assertThat(startListing("").waitForResponse().errorCode())
+        .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+  }
+
+  @Test
+  void refusesPatternThatIsTooExpensiveForOneId() {
+    startInstance(fixture, "a".repeat(32_000), usesVersion2);
+
+    assertThat(startListing(".*a.{500}").waitForResponse().errorCode())
+        .isEqualTo(Errors.INVALID_REGULAR_EXPRESSION.code());
+    assertThat(startListing("a.*").waitForResponse().transactionStates()).hasSize(1);
+  }
+
+  @Test
+  void matchesPatternInTurnsWithOtherRequests() {
+    IntStream.range(0, 10)
+        .forEach(index -> startInstance(fixture, index + "a".repeat(30_000), usesVersion2));
+
+    var expensive = startListing("[0-4]a{150}.*|b");
+    startListing("").waitForResponse();
+
+    assertThat(expensive.isCompleted()).isFalse();
+    assertThat(expensive.waitForResponse().transactionStates()).hasSize(5);
+  }
+
+  private Call<ListTransactionsResponseData> startListing(String pattern) {
+    return fixture.sendRequest(
+        new ListTransactionsRequestData().setTransactionalIdPattern(pattern),
+        2,
+        new ListTransactionsResponseData());
+  }
+
   private List<String> listIds(ListTransactionsRequestData request) {
     return fixture
         .sendRequest(request, 2, new ListTransactionsResponseData())
@@ -372,6 +526,22 @@ class TransactionTest {
         .stream()
         .map(ListTransactionsResponseData.TransactionState::transactionalId)
         .toList();
+  }
+
+  private Errors sendOffsetAs(ConsumerClient member) {
+    client.member.memberId = member.memberId;
+    client.member.generation = member.memberEpoch;
+    return client.sendOffset(5);
+  }
+
+  private void electUncleanly() {
+    fixture.runForMillis(100);
+    PartitionId partitionId = fixture.getReplica(1).getPartitionId();
+    int leaderEpoch = fixture.getReplica(1).getLeaderEpoch() + 1;
+    fixture.applyMetadata(
+        new MetadataRecord.SetRecoveryStates(
+            List.of(new RecoveryState(partitionId, leaderEpoch, null))));
+    fixture.failOver();
   }
 
   private long readStableOffset() {

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's replica. The object stays the same until the partition leaves this broker. */
 public interface Replica {
@@ -91,8 +92,12 @@ public interface Replica {
    * Ends the producer's open transaction as the leader, and reports {@link Errors#NONE} once that
    * is committed. A repeated or delayed {@code marker} ends nothing, and has the same result. Every
    * error is retriable. The callback may run at once.
+   *
+   * @param committedEpoch the producer epoch of the batches that {@code marker} commits, or null
+   *     for an abort and for a transaction that began below feature level 9
    */
-  default void appendMarker(TransactionMarker marker, Consumer<Errors> callback) {
+  default void appendMarker(
+      TransactionMarker marker, @Nullable Short committedEpoch, Consumer<Errors> callback) {
     callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
   }
 

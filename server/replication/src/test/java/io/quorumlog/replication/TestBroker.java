@@ -1,6 +1,5 @@
 package io.quorumlog.replication;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.replication.manager.ReplicaManager;
@@ -27,14 +26,15 @@ record TestBroker(
       SimulatedMachine machine,
       Settings settings,
       ScriptedController controller,
-      UUID incarnationId) {
+      UUID incarnationId,
+      int featureLevel) {
     Settings brokerSettings = settings.withValue("node.id", Integer.toString(brokerId));
     return machine.start(
         runtime -> {
           EventLoop loop = runtime.createEventLoop("main");
           LogStore store = WalLogStore.open(runtime, loop, brokerSettings);
-          runtime.setFeatureLevel(FeatureLevels.LATEST);
-          loop.execute(() -> store.raiseFeatureLevel(FeatureLevels.LATEST));
+          runtime.setFeatureLevel(featureLevel);
+          loop.execute(() -> store.raiseFeatureLevel(featureLevel));
           ScriptedSession session = new ScriptedSession(controller, loop, brokerId, incarnationId);
           return new TestBroker(
               runtime,

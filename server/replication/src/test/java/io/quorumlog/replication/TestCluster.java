@@ -3,6 +3,7 @@ package io.quorumlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.PartitionState;
@@ -54,9 +55,15 @@ final class TestCluster {
   final ScriptedController controller = new ScriptedController(this::deliverMetadata);
   private final Settings settings;
   private final Map<Integer, TestBroker> brokers = new TreeMap<>();
+  private final int featureLevel;
   private long incarnationCount;
 
   TestCluster(long seed, int brokerCount, Map<String, String> overrides) {
+    this(seed, brokerCount, overrides, FeatureLevels.LATEST);
+  }
+
+  TestCluster(long seed, int brokerCount, Map<String, String> overrides, int featureLevel) {
+    this.featureLevel = featureLevel;
     Map<String, String> values = new TreeMap<>(overrides);
     values.putIfAbsent("log.wal.file.bytes", "65536");
     values.putIfAbsent("log.disk.min.free.bytes", "0");
@@ -91,7 +98,9 @@ final class TestCluster {
     machine.crash();
     UUID incarnationId = new UUID(2, ++incarnationCount);
     brokers.put(
-        brokerId, TestBroker.startBroker(brokerId, machine, settings, controller, incarnationId));
+        brokerId,
+        TestBroker.startBroker(
+            brokerId, machine, settings, controller, incarnationId, featureLevel));
     deliverMetadata();
     return () -> controller.registerBroker(brokerId, incarnationId, machine.getInternalEndpoint());
   }

@@ -6,7 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.replication.TestCluster.Pending;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.AbortedTransaction;
@@ -21,19 +23,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which batches and markers a leader accepts, with this test as the coordinator. */
 class TransactionAdmissionTest {
   private static final long PRODUCER_ID = 7;
 
-  private final TestCluster cluster = new TestCluster(1, 3, Map.of());
-  private final PartitionId partition = cluster.createPartition(1, 2, 3);
+  private TestCluster cluster = new TestCluster(1, 3, Map.of());
+  private PartitionId partition = cluster.createPartition(1, 2, 3);
   private final ArrayDeque<ObjIntConsumer<Errors>> verifications = new ArrayDeque<>();
   private int leaderId = 1;
   private short producerEpoch;
+  private @Nullable Short committedEpoch;
+
+  /** Whether batches get no additional marker, as under a leader of release 0.7.0. */
+  private boolean omitsPreviousMarker;
 
   @Test
   void verifiesOnlyTheFirstBatchAndKeepsTheOrder() {
@@ -198,6 +206,31 @@ class TransactionAdmissionTest {
     assertThat(getLog().getStableOffset()).isEqualTo(5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, , false", "8, , true", "9, , false", "9, 0, true"})
+  void absentMarkerProvesLossOnlyIfEveryLeaderWritesIt(
+      int featureLevel, @Nullable Short epoch, boolean isAborted) {
+    inheritTransactionWithoutPreviousMarker(featureLevel);
+    committedEpoch = epoch;
+
+    writeMarker(PRODUCER_ID, 2, true);
+
+    assertThat(getLog().listOpenTransactions()).isEmpty();
+    assertThat(getLog().listAbortedTransactions(0, getLog().getEndOffset()))
+        .hasSize(isAborted ? 1 : 0);
+  }
+
+  @Test
+  void refusesBatchThatMayContinueTransactionOfEarlierRelease() {
+    inheritTransactionWithoutPreviousMarker(7);
+
+    Pending<Errors> append = startAppend(1);
+    answerVerification(Errors.NONE, 2);
+
+    assertThat(append.waitForResult()).isEqualTo(Errors.INVALID_TXN_STATE);
+    assertThat(getLog().listOpenTransactions()).hasSize(1);
+  }
+
   @Test
   void failsHeldBatchesWhenTheLeadershipEnds() {
     Pending<Errors> append = startAppend(0);
@@ -256,6 +289,21 @@ class TransactionAdmissionTest {
     return cluster.getBroker(leaderId).getLog(partition);
   }
 
+  private void inheritTransactionWithoutPreviousMarker(int featureLevel) {
+    cluster = new TestCluster(1, 3, Map.of(), featureLevel);
+    partition = cluster.createPartition(1, 2, 3);
+    omitsPreviousMarker = true;
+    openTransaction(0, 2);
+    omitsPreviousMarker = false;
+    replaceLeader();
+    int leaderEpoch = cluster.controller.getState(partition).leaderEpoch();
+    cluster.controller.commitRecords(
+        List.of(
+            new MetadataRecord.SetRecoveryStates(
+                List.of(new RecoveryState(partition, leaderEpoch, null)))));
+    cluster.runMillis(100);
+  }
+
   private void replaceLeader() {
     cluster.crashAndFence(leaderId);
     leaderId = cluster.controller.getState(partition).leaderId();
@@ -293,6 +341,11 @@ class TransactionAdmissionTest {
                       }
 
                       @Override
+                      public boolean restartsSequencePerTransaction() {
+                        return omitsPreviousMarker;
+                      }
+
+                      @Override
                       public void verifyTransaction(ObjIntConsumer<Errors> callback) {
                         verifications.add(callback);
                       }
@@ -316,7 +369,9 @@ class TransactionAdmissionTest {
   private Pending<Errors> startMarker(long producerId, int transactionNumber, boolean isCommit) {
     var marker = new TransactionMarker(producerId, producerEpoch, transactionNumber, isCommit);
     return cluster.callReplica(
-        leaderId, partition, (replica, pending) -> replica.appendMarker(marker, pending::complete));
+        leaderId,
+        partition,
+        (replica, pending) -> replica.appendMarker(marker, committedEpoch, pending::complete));
   }
 
   private Errors abortTransaction(int epoch) {

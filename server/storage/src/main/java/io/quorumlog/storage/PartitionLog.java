@@ -212,6 +212,7 @@ public interface PartitionLog extends ReadableLog {
    */
   void abandonSnapshot();
 
+  @Override
   @Nullable OpenTransaction findOpenTransaction(long producerId);
 
   /**

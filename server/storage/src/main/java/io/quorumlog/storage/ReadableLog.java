@@ -67,7 +67,11 @@ public interface ReadableLog {
     return List.of();
   }
 
-  /** Returns for how much running time the oldest of them has been open, or 0. */
+  default @Nullable OpenTransaction findOpenTransaction(long producerId) {
+    return null;
+  }
+
+  /** Returns for how much running time the oldest open transaction has been open, or 0. */
   default long getOpenTransactionAgeMillis() {
     return 0;
   }

@@ -4,6 +4,7 @@ import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.common.Timing;
+import io.quorumlog.coordinator.transaction.ForcedAborts;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.AuditLine;
@@ -28,9 +29,12 @@ public final class ForcedAbortHandler {
   private final LeaderLookup leaders;
   private final Deadlines deadlines;
   private final ResponseWorker worker;
+  private final ForcedAborts forcedAborts;
 
-  public ForcedAbortHandler(BrokerServices services, ResponseWorker worker) {
+  public ForcedAbortHandler(
+      BrokerServices services, ResponseWorker worker, ForcedAborts forcedAborts) {
     this.worker = worker;
+    this.forcedAborts = forcedAborts;
     loop = services.loop();
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
@@ -57,7 +61,7 @@ public final class ForcedAbortHandler {
         Timing.DEFAULT_REQUEST_TIMEOUT_MILLIS);
   }
 
-  private static WritableTxnMarkerResult addTasks(
+  private WritableTxnMarkerResult addTasks(
       WritableTxnMarker marker, PartitionTasks tasks, RequestContext context) {
     var markerResult = new WritableTxnMarkerResult().setProducerId(marker.producerId());
     for (WritableTxnMarkerTopic topic : marker.topics()) {
@@ -77,7 +81,8 @@ public final class ForcedAbortHandler {
               LeaderLookup.NO_EPOCH,
               result::setErrorCode,
               (leader, onComplete) ->
-                  leader.abortTransaction(
+                  forcedAborts.abortIfOrphaned(
+                      leader,
                       marker.producerId(),
                       marker.producerEpoch(),
                       error -> {

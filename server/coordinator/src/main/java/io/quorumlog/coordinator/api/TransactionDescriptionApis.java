@@ -1,7 +1,6 @@
 package io.quorumlog.coordinator.api;
 
 import io.quorumlog.common.PartitionId;
-import io.quorumlog.coordinator.consumer.TopicPatterns;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.Participants;
@@ -9,6 +8,7 @@ import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.StoredTransaction;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.RequestContext;
@@ -17,34 +17,23 @@ import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.errors.InvalidRegularExpression;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData.TopicData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
-import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 
 /** DescribeTransactions and ListTransactions, from the committed state (KIP-664). */
 public record TransactionDescriptionApis(
-    GroupRouter router, BatchRunner batches, MetadataView metadata, EventLoop loop) {
-  private static final Set<String> STATE_NAMES =
-      Set.of(
-          "Empty",
-          "Ongoing",
-          "PrepareCommit",
-          "PrepareAbort",
-          "CompleteCommit",
-          "CompleteAbort",
-          "PrepareEpochFence",
-          "Dead");
-
+    GroupRouter router,
+    BatchRunner batches,
+    MetadataView metadata,
+    MetadataBarrier metadataBarrier,
+    EventLoop loop) {
   public void describeTransactions(
       DescribeTransactionsRequestData request, RequestContext context) {
     batches.<TransactionState>runForGroups(
@@ -61,30 +50,25 @@ public record TransactionDescriptionApis(
   }
 
   public void listTransactions(ListTransactionsRequestData request, RequestContext context) {
+    // With stale metadata, a new coordinator would omit the ids that it has taken over.
+    metadataBarrier.runWithCurrentMetadata(
+        () -> context.runContained(() -> startListing(request, context)));
+  }
+
+  private void startListing(ListTransactionsRequestData request, RequestContext context) {
+    TopicImage topic = metadata.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
     List<CoordinatorShard> shards = router.listShards();
-    if (shards == null) {
-      context.sendResponse(createListError(Errors.COORDINATOR_LOAD_IN_PROGRESS));
-      return;
+    if (topic != null
+        && IntStream.range(0, topic.getPartitionCount())
+            .anyMatch(index -> topic.getLeaderId(index) == PartitionState.NO_LEADER)) {
+      // No broker would list that partition's ids, and find-hanging would name their transactions.
+      context.sendResponse(TransactionListing.createError(Errors.COORDINATOR_NOT_AVAILABLE));
+    } else if (shards == null) {
+      context.sendResponse(TransactionListing.createError(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+    } else {
+      new TransactionListing(request, context, batches, loop.getWallClockMillis())
+          .listShards(shards);
     }
-    CoordinatorShard.confirmLeaderships(
-        shards,
-        context.containFailures(
-            isConfirmed -> {
-              if (!isConfirmed) {
-                context.sendResponse(createListError(Errors.COORDINATOR_LOAD_IN_PROGRESS));
-                return;
-              }
-              List<StoredTransaction> transactions = new ArrayList<>();
-              shards.forEach(
-                  shard ->
-                      transactions.addAll(shard.getStore().getTransactions().listTransactions()));
-              Access access = context.getAccess();
-              long nowMillis = loop.getWallClockMillis();
-              batches
-                  .worker()
-                  .sendResponse(
-                      context, () -> selectTransactions(request, transactions, access, nowMillis));
-            }));
   }
 
   private TransactionState describeTransaction(String transactionalId, Access access) {
@@ -137,54 +121,7 @@ public record TransactionDescriptionApis(
                                     groupId, offsetsTopic.getPartitionCount())))));
   }
 
-  private static ListTransactionsResponseData selectTransactions(
-      ListTransactionsRequestData request,
-      List<StoredTransaction> transactions,
-      Access access,
-      long nowMillis) {
-    String regex = Objects.requireNonNullElse(request.transactionalIdPattern(), "");
-    Predicate<String> idFilter;
-    try {
-      idFilter = regex.isEmpty() ? _ -> true : TopicPatterns.compileRegex(regex)::matches;
-    } catch (InvalidRegularExpression _) {
-      return createListError(Errors.INVALID_REGULAR_EXPRESSION);
-    }
-    Set<String> stateNames = new TreeSet<>(request.stateFilters());
-    Set<Long> producerIds = new TreeSet<>(request.producerIdFilters());
-    return new ListTransactionsResponseData()
-        .setUnknownStateFilters(
-            stateNames.stream().filter(name -> !STATE_NAMES.contains(name)).toList())
-        .setTransactionStates(
-            transactions.stream()
-                .filter(
-                    stored -> stateNames.isEmpty() || stateNames.contains(stored.getStateName()))
-                .filter(
-                    stored ->
-                        producerIds.isEmpty()
-                            || producerIds.contains(stored.producer().producerId()))
-                .filter(
-                    stored ->
-                        request.durationFilter() < 0
-                            || (stored.isOpen()
-                                && nowMillis - stored.startMillis() > request.durationFilter()))
-                .filter(
-                    stored ->
-                        access.isVisible(ResourceType.TRANSACTIONAL_ID, stored.transactionalId()))
-                .filter(stored -> idFilter.test(stored.transactionalId()))
-                .map(
-                    stored ->
-                        new ListTransactionsResponseData.TransactionState()
-                            .setTransactionalId(stored.transactionalId())
-                            .setProducerId(stored.producer().producerId())
-                            .setTransactionState(stored.getStateName()))
-                .toList());
-  }
-
   private static TransactionState createError(String transactionalId, Errors error) {
     return new TransactionState().setTransactionalId(transactionalId).setErrorCode(error.code());
-  }
-
-  private static ListTransactionsResponseData createListError(Errors error) {
-    return new ListTransactionsResponseData().setErrorCode(error.code());
   }
 }

@@ -152,7 +152,7 @@ public record TxnOffsetCommitApi(
     Errors error =
         group == null
             ? Errors.UNKNOWN_MEMBER_ID
-            : group.validateCommit(
+            : group.validateTransactionalCommit(
                 request.memberId(),
                 request.groupInstanceId(),
                 request.generationIdOrMemberEpoch(),

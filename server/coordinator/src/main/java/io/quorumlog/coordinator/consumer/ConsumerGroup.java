@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.consumer;
 
 import static io.quorumlog.coordinator.consumer.ConsumerMessages.createError;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.classic.ClassicProtocolHandler;
 import io.quorumlog.coordinator.classic.MemberIds;
 import io.quorumlog.coordinator.group.Group;
@@ -160,6 +161,31 @@ public final class ConsumerGroup extends Group {
       return mayCommitDeletedTopic(progress, offsets) ? Errors.UNKNOWN_MEMBER_ID : Errors.NONE;
     }
     return roster.isClassic(memberId) ? Errors.ILLEGAL_GENERATION : Errors.STALE_MEMBER_EPOCH;
+  }
+
+  /**
+   * A consumer's background thread adopts new epochs while its application still processes records
+   * of partitions that it has lost, so the current epoch does not prove ownership.
+   */
+  @Override
+  public Errors validateTransactionalCommit(
+      String memberId, @Nullable String instanceId, int memberEpoch, List<TopicOffsets> offsets) {
+    Errors error = validateCommit(memberId, instanceId, memberEpoch, offsets);
+    if (error != Errors.NONE || roster.isClassic(memberId)) {
+      return error;
+    }
+    Member member = roster.getExistingMember(memberId);
+    PartitionSet owned = lifecycle.collectReportedPartitions(member);
+    for (TopicOffsets topic : offsets) {
+      if (SubscribedTopics.maySubscribeTo(member, host.getImage().getTopic(topic.topicId()))) {
+        for (int partitionIndex : topic.partitionIndexes()) {
+          if (!owned.contains(new PartitionId(topic.topicId(), partitionIndex))) {
+            return Errors.STALE_MEMBER_EPOCH;
+          }
+        }
+      }
+    }
+    return Errors.NONE;
   }
 
   @Override

@@ -92,6 +92,11 @@ final class MemberLifecycle {
         || revocationDeadlinesNanos.getOrDefault(member.memberId(), Group.NO_DEADLINE) <= nowNanos;
   }
 
+  /** Returns the partitions that {@code member} holds, except those that it is still adopting. */
+  PartitionSet collectReportedPartitions(Member member) {
+    return member.progress().collectHeldPartitions().subtract(unreported.getPartitions(member));
+  }
+
   long getJoinConnectionNanos(String memberId) {
     return Objects.requireNonNull(joinConnectionsNanos.get(memberId));
   }

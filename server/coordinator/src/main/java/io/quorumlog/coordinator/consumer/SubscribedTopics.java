@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group's subscriptions, resolved against one metadata image. While it stays equal, so does the
@@ -113,5 +114,12 @@ record SubscribedTopics(
         .filter(index -> !targets.get(index).equals(orderedMembers.get(index).target()))
         .mapToObj(index -> orderedMembers.get(index).withTarget(targets.get(index)))
         .toList();
+  }
+
+  /** Returns whether {@code member} names {@code topic}, or has a regular expression. */
+  static boolean maySubscribeTo(Member member, @Nullable TopicImage topic) {
+    return topic != null
+        && (member.profile().subscription().regexOwner() != null
+            || Collections.binarySearch(member.getTopicNames(), topic.getName()) >= 0);
   }
 }

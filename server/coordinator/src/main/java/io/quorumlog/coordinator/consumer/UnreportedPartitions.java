@@ -2,15 +2,11 @@ package io.quorumlog.coordinator.consumer;
 
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
-import io.quorumlog.coordinator.state.ConsumerMembership.Subscription;
 import io.quorumlog.coordinator.state.PartitionSet;
-import io.quorumlog.metadata.TopicImage;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -71,7 +67,15 @@ final class UnreportedPartitions {
     }
   }
 
-  /** Returns whether {@code member} may be in the assignment callback of unreported partitions. */
+  PartitionSet getPartitions(Member member) {
+    PendingReport report = reportsByMemberId.get(member.memberId());
+    return report == null ? PartitionSet.EMPTY : report.partitions();
+  }
+
+  /**
+   * Returns whether {@code member} may be in the assignment callback of unreported partitions. It
+   * adopts only topics whose names it finds in the metadata of its subscription.
+   */
   boolean isReportPending(Member member) {
     PendingReport report = reportsByMemberId.get(member.memberId());
     return report != null
@@ -82,15 +86,8 @@ final class UnreportedPartitions {
             .indexesByTopic()
             .keySet()
             .stream()
-            .anyMatch(topicId -> canAdoptTopic(member, topicId));
-  }
-
-  /** A consumer adopts only topics whose names it finds in the metadata of its subscription. */
-  private boolean canAdoptTopic(Member member, UUID topicId) {
-    TopicImage topic = host.getImage().getTopic(topicId);
-    Subscription subscription = member.profile().subscription();
-    return topic != null
-        && (subscription.regexOwner() != null
-            || Collections.binarySearch(subscription.topicNames(), topic.getName()) >= 0);
+            .anyMatch(
+                topicId ->
+                    SubscribedTopics.maySubscribeTo(member, host.getImage().getTopic(topicId)));
   }
 }

@@ -63,6 +63,12 @@ public abstract class Group {
   public abstract Errors validateCommit(
       String memberId, @Nullable String instanceId, int generation, List<TopicOffsets> offsets);
 
+  /** Like {@link #validateCommit}, for a TxnOffsetCommit request. */
+  public Errors validateTransactionalCommit(
+      String memberId, @Nullable String instanceId, int generation, List<TopicOffsets> offsets) {
+    return validateCommit(memberId, instanceId, generation, offsets);
+  }
+
   /**
    * Removes the members that a LeaveGroup request names. Reports the request's error and one error
    * per identity once the removal is committed.

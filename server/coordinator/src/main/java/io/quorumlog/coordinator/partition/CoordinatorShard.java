@@ -296,6 +296,11 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
     return writer.writeRecord(record, callback) ? replica.getLog().getEndOffset() : -1;
   }
 
+  @Override
+  public int getUncleanLeaderEpoch() {
+    return getImage().getRecoveryStates().getState(replica.getPartitionId()).uncleanLeaderEpoch();
+  }
+
   public TransactionCoordinator getTransactions() {
     return transactions;
   }

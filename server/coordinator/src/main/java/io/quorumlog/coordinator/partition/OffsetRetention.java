@@ -91,7 +91,10 @@ final class OffsetRetention {
               if (includesAging) {
                 lastAgingNanos = environment.runningClock().getNanos();
                 shard.getCommitOrder().removeObsoleteSources();
-                shard.getTransactions().ageTransactionalIds(elapsedMillis);
+                shard
+                    .getTransactions()
+                    .ageTransactionalIds(
+                        elapsedMillis, environment.retentionCheckInterval().toMillis());
               }
               startDueSweep();
             });

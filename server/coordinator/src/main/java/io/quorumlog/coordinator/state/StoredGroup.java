@@ -185,6 +185,20 @@ public final class StoredGroup {
     return pendingOffsets.isEmpty() ? PartitionSet.EMPTY : pendingOffsets.collectPartitions();
   }
 
+  /** Returns an abort marker for each transaction that has pending offsets. Its epoch is unused. */
+  public List<TransactionMarker> listAbortMarkers() {
+    return pendingOffsets.listEntries().stream()
+        .map(
+            entry ->
+                new TransactionMarker(
+                    entry.producerId(),
+                    (short) 0,
+                    entry.transactionNumber(),
+                    /* isCommit= */ false))
+        .distinct()
+        .toList();
+  }
+
   public boolean hasPendingOffsets(long producerId) {
     return pendingOffsets.containsProducer(producerId);
   }

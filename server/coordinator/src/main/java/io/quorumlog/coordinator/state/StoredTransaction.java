@@ -1,6 +1,8 @@
 package io.quorumlog.coordinator.state;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param transactionNumber that of the current or last transaction
  * @param startMillis the wall-clock time at which that transaction began, for reports only, or -1
  * @param marker its outcome, in the phases PREPARED and COMPLETE
+ * @param uncleanLeaderEpoch that of the offsets partition when {@code producer} was issued or first
+ *     began a transaction, or null if both preceded {@link FeatureLevels#TRANSACTION_RECOVERY}
  */
 public record StoredTransaction(
     String transactionalId,
@@ -23,7 +27,8 @@ public record StoredTransaction(
     int transactionNumber,
     long startMillis,
     Participants participants,
-    @Nullable TransactionMarker marker) {
+    @Nullable TransactionMarker marker,
+    @Since(FeatureLevels.TRANSACTION_RECOVERY) @Nullable Integer uncleanLeaderEpoch) {
 
   /** The steps of a transaction. */
   public enum Phase {
@@ -60,7 +65,33 @@ public record StoredTransaction(
         transactionNumber,
         -1,
         Participants.EMPTY,
+        null,
         null);
+  }
+
+  public StoredTransaction withUncleanLeaderEpoch(int leaderEpoch) {
+    return new StoredTransaction(
+        transactionalId,
+        producer,
+        previousProducer,
+        timeoutMillis,
+        phase,
+        transactionNumber,
+        startMillis,
+        participants,
+        marker,
+        leaderEpoch);
+  }
+
+  /**
+   * Returns the epoch of the batches that a prepared commit includes, or null for an abort and for
+   * a transaction that began below {@link FeatureLevels#TRANSACTION_RECOVERY}.
+   */
+  public @Nullable Short findCommittedEpoch() {
+    if (uncleanLeaderEpoch == null || !hasOutcome(true)) {
+      return null;
+    }
+    return (previousProducer == null ? producer : previousProducer).epoch();
   }
 
   /** Returns whether a participant may still wait for a marker. */
@@ -92,7 +123,8 @@ public record StoredTransaction(
         transactionNumber + 1,
         wallClockMillis,
         first,
-        null);
+        null,
+        uncleanLeaderEpoch);
   }
 
   public StoredTransaction addParticipants(Participants added) {
@@ -105,7 +137,8 @@ public record StoredTransaction(
         transactionNumber,
         startMillis,
         participants.union(added),
-        marker);
+        marker,
+        uncleanLeaderEpoch);
   }
 
   /**
@@ -127,7 +160,8 @@ public record StoredTransaction(
         transactionNumber,
         startMillis,
         participants,
-        new TransactionMarker(marked.producerId(), marked.epoch(), transactionNumber, isCommit));
+        new TransactionMarker(marked.producerId(), marked.epoch(), transactionNumber, isCommit),
+        uncleanLeaderEpoch);
   }
 
   public StoredTransaction completeTransaction() {
@@ -140,6 +174,7 @@ public record StoredTransaction(
         transactionNumber,
         startMillis,
         Participants.EMPTY,
-        marker);
+        marker,
+        uncleanLeaderEpoch);
   }
 }

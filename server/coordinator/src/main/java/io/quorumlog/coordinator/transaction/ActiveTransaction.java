@@ -153,7 +153,10 @@ final class ActiveTransaction {
     List<LeaderCall> calls =
         Stream.<LeaderCall>concat(
                 participants.partitions().stream()
-                    .map(partitionId -> new LeaderCall.MarkPartition(partitionId, marker)),
+                    .map(
+                        partitionId ->
+                            new LeaderCall.MarkPartition(
+                                partitionId, marker, state.findCommittedEpoch())),
                 participants.groupIds().stream()
                     .map(groupId -> new LeaderCall.MarkGroup(groupId, marker)))
             .toList();

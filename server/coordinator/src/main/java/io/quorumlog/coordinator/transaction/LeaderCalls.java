@@ -12,6 +12,7 @@ import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.runtime.Timer;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -78,12 +79,40 @@ public final class LeaderCalls {
   /** Reports as {@link TransactionVerifier#verifyPartition} does. */
   public void verifyParticipants(
       Claim claim, Participants participants, Consumer<Verification> callback) {
+    askCoordinator(new LeaderCall.Verify(claim, participants), callback);
+  }
+
+  /**
+   * Sends a {@link LeaderCall.FindTransaction} to every offsets partition, because a participant
+   * does not store the transactional id. Reports INVALID_TXN_STATE only if all have answered so.
+   */
+  void findTransaction(
+      long producerId, Participants participants, Consumer<Verification> callback) {
+    TopicImage topic = metadata.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    if (topic == null) {
+      loop.execute(() -> callback.accept(BrokerLinks.UNAVAILABLE));
+      return;
+    }
+    List<Verification> results = new ArrayList<>();
+    for (int index = 0; index < topic.getPartitionCount(); index++) {
+      askCoordinator(
+          new LeaderCall.FindTransaction(index, producerId, participants),
+          result -> {
+            results.add(result);
+            if (results.size() == topic.getPartitionCount()) {
+              callback.accept(
+                  results.stream()
+                      .filter(other -> other.error() != Errors.INVALID_TXN_STATE)
+                      .findFirst()
+                      .orElse(result));
+            }
+          });
+    }
+  }
+
+  private void askCoordinator(LeaderCall call, Consumer<Verification> callback) {
     long deadlineNanos = loop.getNanos() + VERIFICATION_TIMEOUT_NANOS;
-    new Delivery(
-            new LeaderCall.Verify(claim, participants),
-            () -> loop.getNanos() < deadlineNanos,
-            callback)
-        .start();
+    new Delivery(call, () -> loop.getNanos() < deadlineNanos, callback).start();
   }
 
   /** Runs {@code onComplete} in a later task once all markers in {@code calls} are committed. */
@@ -108,7 +137,11 @@ public final class LeaderCalls {
     return switch (call) {
       case LeaderCall.Verify verify -> findCoordinatorId(verify.claim().transactionalId());
       case LeaderCall.MarkGroup mark -> findCoordinatorId(mark.groupId());
-      case LeaderCall.MarkPartition(PartitionId partitionId, _) -> {
+      case LeaderCall.FindTransaction find -> {
+        TopicImage topic = metadata.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+        yield topic == null ? NO_LEADER : topic.getLeaderId(find.partitionIndex());
+      }
+      case LeaderCall.MarkPartition(PartitionId partitionId, _, _) -> {
         TopicImage topic = metadata.getImage().getTopic(partitionId.topicId());
         // A coordinator has applied all metadata on which it or its predecessors added partitions.
         yield topic == null || partitionId.partitionIndex() >= topic.getPartitionCount()
@@ -217,7 +250,7 @@ public final class LeaderCalls {
 
     private void handleResult(Verification result) {
       if (result.error() == Errors.NONE
-          || (call instanceof LeaderCall.Verify && FINAL_RESULTS.contains(result.error()))) {
+          || (!call.isMarker() && FINAL_RESULTS.contains(result.error()))) {
         complete(result);
         return;
       }

@@ -17,6 +17,10 @@ public record LocalCallHandler(GroupRouter router, Replicas replicas)
   @Override
   public void handleCall(LeaderCall call, Consumer<Verification> callback) {
     Consumer<Errors> errorCallback = error -> callback.accept(new Verification(error, 0));
+    Consumer<TransactionCoordinator.Result> resultCallback =
+        result ->
+            callback.accept(
+                new Verification(adaptError(result.error()), result.transactionNumber()));
     switch (call) {
       case LeaderCall.Verify verify -> {
         CoordinatorShard shard = router.findShard(verify.claim().transactionalId());
@@ -25,14 +29,7 @@ public record LocalCallHandler(GroupRouter router, Replicas replicas)
         } else {
           shard
               .getTransactions()
-              .joinTransaction(
-                  verify.claim(),
-                  verify.participants(),
-                  0,
-                  result ->
-                      callback.accept(
-                          new Verification(
-                              adaptError(result.error()), result.transactionNumber())));
+              .joinTransaction(verify.claim(), verify.participants(), 0, resultCallback);
         }
       }
       case LeaderCall.MarkGroup(String groupId, TransactionMarker marker) -> {
@@ -43,12 +40,25 @@ public record LocalCallHandler(GroupRouter router, Replicas replicas)
           shard.getTransactionalCommits().writeMarker(groupId, marker, errorCallback);
         }
       }
-      case LeaderCall.MarkPartition(PartitionId partitionId, TransactionMarker marker) -> {
+      case LeaderCall.FindTransaction find -> {
+        CoordinatorShard shard = router.getShard(find.partitionIndex());
+        if (shard == null) {
+          errorCallback.accept(Errors.NOT_COORDINATOR);
+        } else {
+          shard
+              .getTransactions()
+              .findTransaction(find.producerId(), find.participants(), resultCallback);
+        }
+      }
+      case LeaderCall.MarkPartition(
+              PartitionId partitionId,
+              TransactionMarker marker,
+              Short committedEpoch) -> {
         Replica replica = replicas.getReplica(partitionId);
         if (replica == null) {
           errorCallback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
         } else {
-          replica.appendMarker(marker, errorCallback);
+          replica.appendMarker(marker, committedEpoch, errorCallback);
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.transaction;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.coordinator.state.Participants;
@@ -10,6 +11,7 @@ import io.quorumlog.coordinator.state.StoredTransaction.Phase;
 import io.quorumlog.coordinator.state.TransactionRecord;
 import io.quorumlog.coordinator.state.TransactionStore;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.RecoveryState;
 import io.quorumlog.metadata.TopicImage;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * until the state that it saw is committed, and the followers have confirmed this leader: a deposed
  * one could report the outcome of an earlier transaction, or fence a valid producer. A request that
  * has to follow the markers of the last transaction waits for them.
+ *
+ * <p>An unclean election may have lost epochs and transaction numbers that participants know. So an
+ * id's state from before it can only end its open transaction, and the next instance gets a new
+ * producer id.
  */
 public final class TransactionCoordinator {
   /** Tells the caller to close a connection that the client has replaced. */
@@ -93,10 +99,14 @@ public final class TransactionCoordinator {
             () -> initProducer(transactionalId, timeoutMillis, claimed, callback));
     StoredTransaction state = findState(transactionalId);
     boolean isRetry = state != null && claimed != null && claimed.equals(state.previousProducer());
-    if (state == null) {
-      request.startEpoch(null, claimed, timeoutMillis);
-    } else if (claimed != null && !isRetry && !claimed.equals(state.producer())) {
+    if (claimed != null
+        && (state == null
+            || predatesUncleanElection(state)
+            || (!isRetry && !claimed.equals(state.producer())))) {
+      // A state that has expired or was lost may have had a successor of this instance.
       request.answer(Result.ofError(Errors.PRODUCER_FENCED));
+    } else if (state == null) {
+      request.startEpoch(null, null, timeoutMillis);
     } else if (state.phase() == Phase.PREPARED) {
       request.waitForChange();
     } else if (isRetry) {
@@ -136,7 +146,9 @@ public final class TransactionCoordinator {
     }
     boolean isOngoing = state.phase() == Phase.ONGOING;
     Participants missing = isOngoing ? participants.subtract(state.participants()) : participants;
-    if (isOngoing && missing.isEmpty()) {
+    if (predatesUncleanElection(state)) {
+      request.answer(Result.ofError(Errors.PRODUCER_FENCED));
+    } else if (isOngoing && missing.isEmpty()) {
       request.answer(Result.ofState(state));
     } else if (!claim.addsParticipant()) {
       request.answer(Result.ofError(Errors.INVALID_TXN_STATE));
@@ -194,6 +206,9 @@ public final class TransactionCoordinator {
       } else {
         request.prepareOutcome(state, isCommit, incrementsEpoch);
       }
+    } else if (predatesUncleanElection(state)) {
+      // The stored outcome may be that of an earlier transaction than the request's.
+      request.answer(Result.ofError(Errors.PRODUCER_FENCED));
     } else if (!incrementsEpoch) {
       request.answer(
           state.hasOutcome(isCommit)
@@ -210,12 +225,39 @@ public final class TransactionCoordinator {
     }
   }
 
-  /** Counts {@code elapsedMillis} toward the expiration of the idle ids. */
-  public void ageTransactionalIds(long elapsedMillis) {
+  /** Serves a {@link LeaderCall.FindTransaction}. */
+  void findTransaction(long producerId, Participants participants, Consumer<Result> callback) {
+    for (ActiveTransaction active : activeById.values()) {
+      StoredTransaction state = active.getState();
+      long markedId =
+          state.marker() == null ? state.producer().producerId() : state.marker().producerId();
+      if (state.isOpen()
+          && markedId == producerId
+          && participants.subtract(state.participants()).isEmpty()) {
+        callback.accept(Result.ofState(state));
+        return;
+      }
+    }
+    host.confirmLeadership(
+        error ->
+            callback.accept(
+                Result.ofError(error == Errors.NONE ? Errors.INVALID_TXN_STATE : error)));
+  }
+
+  /**
+   * Counts {@code elapsedMillis} toward the expiration of the idle ids. The record counts the whole
+   * period of an id's last change in place of its own period, so a short period, such as a new
+   * coordinator's first, extends the expiration by what it lacks to {@code maxPeriodMillis}.
+   */
+  public void ageTransactionalIds(long elapsedMillis, long maxPeriodMillis) {
     if (host.getStore().getTransactions().getIdCount() > 0) {
+      long periodMillis = Math.min(elapsedMillis, maxPeriodMillis);
       host.appendRecord(
           new TransactionRecord.AgeTransactionalIds(
-              elapsedMillis, environment.idExpiration().toMillis()),
+              periodMillis,
+              Math.min(environment.idExpiration().toMillis(), Long.MAX_VALUE - maxPeriodMillis)
+                  + maxPeriodMillis
+                  - periodMillis),
           _ -> {});
     }
   }
@@ -302,6 +344,24 @@ public final class TransactionCoordinator {
     return producerId < 0 ? null : new ProducerIdentity(producerId, (short) 0);
   }
 
+  private boolean predatesUncleanElection(StoredTransaction state) {
+    return state.uncleanLeaderEpoch() != null
+        && state.uncleanLeaderEpoch() != host.getUncleanLeaderEpoch();
+  }
+
+  /** Like {@link #predatesUncleanElection}, but also true if {@code state} does not tell. */
+  private boolean mayPredateUncleanElection(StoredTransaction state) {
+    return Objects.requireNonNullElse(state.uncleanLeaderEpoch(), RecoveryState.NO_EPOCH)
+        != host.getUncleanLeaderEpoch();
+  }
+
+  private StoredTransaction recordUncleanLeaderEpoch(StoredTransaction state) {
+    return environment.metadata().getImage().getFeatures().level()
+            < FeatureLevels.TRANSACTION_RECOVERY
+        ? state
+        : state.withUncleanLeaderEpoch(host.getUncleanLeaderEpoch());
+  }
+
   private static Errors validateProducer(
       @Nullable StoredTransaction state, ProducerIdentity producer) {
     if (state != null && producer.equals(state.producer())) {
@@ -343,18 +403,20 @@ public final class TransactionCoordinator {
 
     void startEpoch(
         @Nullable StoredTransaction state, @Nullable ProducerIdentity claimed, int timeoutMillis) {
-      ProducerIdentity producer = createNextProducer(state);
+      ProducerIdentity producer =
+          createNextProducer(state == null || mayPredateUncleanElection(state) ? null : state);
       if (producer == null) {
         reportError(Errors.COORDINATOR_NOT_AVAILABLE);
         return;
       }
       var next =
-          StoredTransaction.createEmpty(
-              transactionalId,
-              producer,
-              claimed,
-              timeoutMillis,
-              state == null ? 0 : state.transactionNumber());
+          recordUncleanLeaderEpoch(
+              StoredTransaction.createEmpty(
+                  transactionalId,
+                  producer,
+                  claimed,
+                  timeoutMillis,
+                  state == null ? 0 : state.transactionNumber()));
       if (environment
           .memory()
           .admitTransactionGrowth(
@@ -371,7 +433,8 @@ public final class TransactionCoordinator {
       StoredTransaction next =
           isOngoing
               ? state.addParticipants(missing)
-              : state.beginTransaction(missing, environment.loop().getWallClockMillis());
+              : recordUncleanLeaderEpoch(
+                  state.beginTransaction(missing, environment.loop().getWallClockMillis()));
       if (!areKnownPartitions(missing.partitions())) {
         reportError(Errors.UNKNOWN_TOPIC_OR_PARTITION);
       } else if (next.participants().groupIds().size() > MAX_GROUP_COUNT) {

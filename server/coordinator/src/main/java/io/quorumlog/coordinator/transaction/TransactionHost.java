@@ -20,5 +20,8 @@ public interface TransactionHost {
   /** Reports NONE if no other leader had acknowledged a write when this method was called. */
   void confirmLeadership(Consumer<Errors> callback);
 
+  /** Returns the last leader epoch whose leader may have lacked acknowledged records, if any. */
+  int getUncleanLeaderEpoch();
+
   boolean isClosed();
 }

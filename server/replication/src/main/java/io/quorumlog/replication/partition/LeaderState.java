@@ -311,7 +311,8 @@ public final class LeaderState implements PartitionLeader {
   }
 
   /** See {@link Replica#appendMarker}. */
-  void appendMarker(TransactionMarker marker, Consumer<Errors> callback) {
+  void appendMarker(
+      TransactionMarker marker, @Nullable Short committedEpoch, Consumer<Errors> callback) {
     getTransactions().recordMarker(marker);
     Errors admissionError = checkAdmission();
     if (admissionError != Errors.NONE) {
@@ -320,7 +321,7 @@ public final class LeaderState implements PartitionLeader {
       environment.runtime().countEvent("replication.obsolete_marker");
       waitForCommit(0, log.getEndOffset(), 0, (error, _, _) -> callback.accept(error));
     } else {
-      getTransactions().abortEarlierTransaction(marker);
+      getTransactions().abortEarlierTransaction(marker, committedEpoch);
       writeMarker(marker, callback);
     }
   }
@@ -337,7 +338,10 @@ public final class LeaderState implements PartitionLeader {
     } else if (open.producerEpoch() != producerEpoch) {
       confirmError(Errors.INVALID_PRODUCER_EPOCH, callback);
     } else {
-      LOG.warn("An operator aborts {} in partition {}", open, getPartitionId());
+      LOG.warn(
+          "Aborting {} in partition {} without a marker from its coordinator",
+          open,
+          getPartitionId());
       writeMarker(open.createForcedAbort(), callback);
     }
   }

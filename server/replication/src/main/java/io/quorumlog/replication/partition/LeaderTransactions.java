@@ -1,6 +1,7 @@
 package io.quorumlog.replication.partition;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.link.PeerLink;
@@ -143,20 +144,9 @@ final class LeaderTransactions {
    * Aborts an open transaction that {@code marker} would commit although it belongs to a later one.
    * An unclean election has then lost its own marker, which may have been an abort.
    */
-  void abortEarlierTransaction(TransactionMarker marker) {
+  void abortEarlierTransaction(TransactionMarker marker, @Nullable Short committedEpoch) {
     OpenTransaction open = log.findOpenTransaction(marker.producerId());
-    if (open == null || !marker.isCommit()) {
-      return;
-    }
-    // Otherwise the transaction may be of transaction.version=2, and follow any earlier marker.
-    boolean isNumberKnown =
-        marker.producerEpoch() == open.producerEpoch()
-            || (open.previousMarker() != null
-                && open.previousMarker().producerEpoch() == open.producerEpoch());
-    if (marker.producerEpoch() > open.producerEpoch() + 1
-        || (isNumberKnown
-            && predatesUncleanElection(open)
-            && !isNextNumber(open.previousMarker(), marker.transactionNumber()))) {
+    if (open != null && marker.isCommit() && precedesCommit(open, marker, committedEpoch)) {
       abortWithLostMarker(open, marker.transactionNumber());
     }
   }
@@ -198,8 +188,37 @@ final class LeaderTransactions {
     if (isNextNumber(open.previousMarker(), verification.transactionNumber)) {
       return true;
     }
+    if (leader.getStoredFeatureLevel() < FeatureLevels.REPEATS_PREVIOUS_MARKER) {
+      // The batch may or may not belong to the open transaction. Its producer's abort ends both.
+      return refuseBatch(callback, Errors.INVALID_TXN_STATE);
+    }
     abortWithLostMarker(open, verification.transactionNumber);
     return admitBatch(batch, callback);
+  }
+
+  /** Returns whether there is proof that {@code open} is not the transaction of {@code marker}. */
+  private boolean precedesCommit(
+      OpenTransaction open, TransactionMarker marker, @Nullable Short committedEpoch) {
+    boolean sharesEpoch = marker.producerEpoch() == open.producerEpoch();
+    if (committedEpoch != null) {
+      return committedEpoch != open.producerEpoch()
+          || (sharesEpoch && lacksPreviousMarker(open, marker));
+    }
+    // Otherwise the transaction may be of transaction.version=2, and follow any earlier marker.
+    boolean isNumberKnown =
+        sharesEpoch
+            || (open.previousMarker() != null
+                && open.previousMarker().producerEpoch() == open.producerEpoch());
+    // At any other level, a transaction without committedEpoch may be from an earlier release.
+    return marker.producerEpoch() > open.producerEpoch() + 1
+        || (isNumberKnown
+            && leader.getStoredFeatureLevel() == FeatureLevels.REPEATS_PREVIOUS_MARKER
+            && lacksPreviousMarker(open, marker));
+  }
+
+  private boolean lacksPreviousMarker(OpenTransaction open, TransactionMarker marker) {
+    return predatesUncleanElection(open)
+        && !isNextNumber(open.previousMarker(), marker.transactionNumber());
   }
 
   private boolean predatesUncleanElection(OpenTransaction open) {

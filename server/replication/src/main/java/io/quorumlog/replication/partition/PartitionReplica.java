@@ -163,8 +163,10 @@ public final class PartitionReplica implements Replica {
   }
 
   @Override
-  public void appendMarker(TransactionMarker marker, Consumer<Errors> callback) {
-    mutateAsLeader("marker", serving -> serving.appendMarker(marker, callback), callback);
+  public void appendMarker(
+      TransactionMarker marker, @Nullable Short committedEpoch, Consumer<Errors> callback) {
+    mutateAsLeader(
+        "marker", serving -> serving.appendMarker(marker, committedEpoch, callback), callback);
   }
 
   @Override

@@ -32,13 +32,14 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every replica gives a {@code read_committed} consumer the same records, however it got them. */
 class TransactionReplicaTest {
@@ -211,7 +212,6 @@ class TransactionReplicaTest {
   }
 
   @Test
-  @ExpectedToFail("no marker precedes an id's first transaction, so its protocol is unknown")
   void commitOfRestartedProducerWhoseBatchesAreLostExcludesItsFirstTransaction() {
     abortTransactionWithoutBroker3(new Producer("a", /* usesVersion2= */ false));
     commitLostTransaction(new Producer("a", /* usesVersion2= */ false));
@@ -242,7 +242,6 @@ class TransactionReplicaTest {
   }
 
   @Test
-  @ExpectedToFail("nothing ends a pending offset whose marker an election has lost")
   void groupReadsStableOffsetAfterElectionHasLostAbortMarker() {
     Producer producer = loseAbortMarkerOfOffset();
 
@@ -262,6 +261,91 @@ class TransactionReplicaTest {
     assertThat(producer.readStableOffset()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedTransactionThatItsCoordinatorHasLostIsAborted(boolean usesVersion2) {
+    moveReplicas(4, 5);
+    var first = new Producer("b", usesVersion2);
+    moveOffsetsPartition("b", List.of(1, 2, 3));
+    moveOffsetsPartition("group", List.of(4, 5));
+    first.writeValue("first");
+    first.endTransaction(true);
+    scenario.runForMillis(1000);
+    scenario.crashAndFence(3);
+    var lost = new Producer("b", usesVersion2);
+    lost.writeValue("abandoned");
+    lost.sendOffset();
+    electBroker3ForOffsetsPartition("b");
+
+    var successor = new Producer("b", usesVersion2);
+    successor.writeValue("committed");
+    successor.endTransaction(true);
+
+    assertThat(readCommittedValues()).containsExactly("first", "committed");
+    assertThat(successor.readStableOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void openTransactionOfAnotherCoordinatorSurvivesUncleanElectionOfOffsetsPartition() {
+    moveReplicas(4, 5);
+    var producer = new Producer("a");
+    assertThat(getOffsetsPartition("b"))
+        .isNotIn(getOffsetsPartition("a"), getOffsetsPartition("group"));
+    moveOffsetsPartition("a", List.of(4, 5));
+    moveOffsetsPartition("group", List.of(4, 5));
+    moveOffsetsPartition("b", List.of(1, 2, 3));
+    producer.writeValue("committed");
+    producer.sendOffset();
+    scenario.crashAndFence(3);
+    electBroker3ForOffsetsPartition("b");
+
+    producer.endTransaction(true);
+
+    assertThat(readCommittedValues()).containsExactly("committed");
+    assertThat(producer.readStableOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void forcedAbortIsRefusedWhileACoordinatorHasTheTransactionOrIsUnavailable() {
+    var producer = new Producer("a");
+    moveOffsetsPartition("a", List.of(5));
+    producer.writeValue("committed");
+    assertThat(producer.forceAbort()).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
+    scenario.crashAndFence(5);
+    assertThat(producer.forceAbort()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    producer.endTransaction(true);
+
+    assertThat(readCommittedValues()).containsExactly("committed");
+  }
+
+  @Test
+  void forcedAbortEndsTransactionWhoseMarkerAnElectionHasLost() {
+    var producer = new Producer("a", /* usesVersion2= */ false);
+    abortTransactionWithoutBroker3(producer);
+    // The coordinator completes the transaction.
+    scenario.runForMillis(1000);
+    electBroker3Uncleanly();
+
+    assertThat(producer.forceAbort()).isEqualTo(Errors.NONE);
+
+    assertThat(readCommittedValues()).isEmpty();
+  }
+
+  /** Broker 3 must be stopped. Brokers 1 and 2 lose their replicas. */
+  private void electBroker3ForOffsetsPartition(String key) {
+    scenario.runForMillis(5000);
+    List.of(1, 2).forEach(scenario::crashAndFence);
+    scenario.startBrokers(3);
+    scenario.runForMillis(5000);
+    List.of(1, 2).forEach(new RecoveryScenario(scenario)::confirmStoppedAndUnregister);
+    scenario.electUncleanLeaders();
+    moveOffsetsPartition(key, List.of(3, 4));
+    assertThat(scenario.cluster.getCoordinatorId(key)).isEqualTo(3);
+  }
+
   /** Elects broker 3, which has an aborted transaction's offset but not its marker. */
   private Producer loseAbortMarkerOfOffset() {
     var producer = new Producer("b");
@@ -273,14 +357,7 @@ class TransactionReplicaTest {
     recovery.crashAndForget(3);
     producer.endTransaction(false);
     assertThat(producer.readStableOffset()).isEqualTo(-1);
-    scenario.runForMillis(5000);
-    List.of(1, 2).forEach(scenario::crashAndFence);
-    scenario.startBrokers(3);
-    scenario.runForMillis(5000);
-    List.of(1, 2).forEach(recovery::confirmStoppedAndUnregister);
-    scenario.electUncleanLeaders();
-    moveOffsetsPartition("group", List.of(3, 4));
-    assertThat(scenario.cluster.getCoordinatorId("group")).isEqualTo(3);
+    electBroker3ForOffsetsPartition("group");
     return producer;
   }
 
@@ -522,6 +599,30 @@ class TransactionReplicaTest {
               scenario.getLog(scenario.getState().leaderId()) instanceof PartitionLog log
                   && log.findOpenTransaction(producerId) == null
                   && log.getHighWatermark() == log.getEndOffset());
+    }
+
+    Errors forceAbort() {
+      var topic =
+          new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
+              .setName(scenario.partition.topic())
+              .setPartitionIndexes(List.of(0));
+      var request =
+          new WriteTxnMarkersRequestData()
+              .setMarkers(
+                  List.of(
+                      new WriteTxnMarkersRequestData.WritableTxnMarker()
+                          .setProducerId(identity.producerId())
+                          .setProducerEpoch(identity.epoch())
+                          .setTopics(List.of(topic))));
+      SimulatedClient operator = scenario.cluster.createUncheckedClient(Duration.ofSeconds(10));
+      int leaderId = scenario.waitForLeader();
+      WriteTxnMarkersResponseData response =
+          repeatUntilSuccess(
+              callback ->
+                  operator.sendRequest(
+                      leaderId, request, 1, WriteTxnMarkersResponseData.class, callback));
+      return Errors.forCode(
+          response.markers().getFirst().topics().getFirst().partitions().getFirst().errorCode());
     }
 
     private int getCoordinatorId() {
