@@ -11,11 +11,9 @@ import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Service;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
@@ -56,7 +54,10 @@ final class BrokerLinks {
   private final MetadataView metadata;
   private final int brokerId;
   private final Map<Integer, Link> linksByBrokerId = new HashMap<>();
-  private final Set<Integer> unreachableIds = new HashSet<>();
+
+  /** Has a route for each unreachable broker. */
+  private final Map<Integer, RelayRoute> routesByBrokerId = new HashMap<>();
+
   private long lastCallId;
 
   BrokerLinks(EventLoop loop, MetadataView metadata, int brokerId) {
@@ -107,17 +108,25 @@ final class BrokerLinks {
    */
   @Nullable SentCall sendCall(int receiverId, LeaderCall call, Consumer<Verification> callback) {
     Link link = openLink(receiverId);
-    if (link != null && unreachableIds.contains(receiverId)) {
-      link.closeIfSilent();
-      link = openLink(selectRelayId(receiverId));
+    RelayRoute route = routesByBrokerId.get(receiverId);
+    if (link == null || route == null) {
+      return link == null ? null : link.sendCall(receiverId, call, callback, () -> {});
     }
-    return link == null ? null : link.sendCall(receiverId, call, callback);
+    link.closeIfSilent();
+    int relayId =
+        route.selectRelayId(metadata.getImage(), routesByBrokerId.keySet(), loop.getRandom());
+    Link relay = openLink(relayId);
+    return relay == null
+        ? null
+        : relay.sendCall(receiverId, call, callback, () -> route.recordFailure(relayId));
   }
 
   private void forwardCall(Request request, Consumer<Verification> responder) {
     Link link = openLink(request.receiverId());
     SentCall sent =
-        link == null ? null : link.sendCall(request.receiverId(), request.call(), responder);
+        link == null
+            ? null
+            : link.sendCall(request.receiverId(), request.call(), responder, () -> {});
     if (sent == null) {
       responder.accept(UNAVAILABLE);
     } else {
@@ -128,19 +137,6 @@ final class BrokerLinks {
             sent.cancel();
           });
     }
-  }
-
-  /** Returns {@code receiverId} if no other broker is known to be reachable. */
-  private int selectRelayId(int receiverId) {
-    List<Integer> candidateIds =
-        metadata.getImage().getBrokers().stream()
-            .filter(broker -> broker.state() == BrokerRegistration.State.ACTIVE)
-            .map(BrokerRegistration::brokerId)
-            .filter(candidateId -> candidateId != brokerId && !unreachableIds.contains(candidateId))
-            .toList();
-    return candidateIds.isEmpty()
-        ? receiverId
-        : candidateIds.get(loop.getRandom().nextInt(candidateIds.size()));
   }
 
   private @Nullable Link openLink(int receiverId) {
@@ -186,7 +182,9 @@ final class BrokerLinks {
                   receiver.brokerId(), receiver.internalEndpoint(), Service.TRANSACTIONS, this);
     }
 
-    @Nullable SentCall sendCall(int receiverId, LeaderCall call, Consumer<Verification> callback) {
+    /** {@code onFailure} runs if the call times out, or gets {@link #UNAVAILABLE}. */
+    @Nullable SentCall sendCall(
+        int receiverId, LeaderCall call, Consumer<Verification> callback, Runnable onFailure) {
       if (!connection.isWritable()) {
         closeIfSilent();
         return null;
@@ -195,7 +193,14 @@ final class BrokerLinks {
       if (callbacksById.isEmpty()) {
         lastActivityNanos = loop.getNanos();
       }
-      callbacksById.put(callId, callback);
+      callbacksById.put(
+          callId,
+          result -> {
+            if (result.equals(UNAVAILABLE)) {
+              onFailure.run();
+            }
+            callback.accept(result);
+          });
       connection.sendMessage(REQUEST_CODEC, new Request(callId, receiverId, call));
       return new SentCall() {
         @Override
@@ -206,6 +211,7 @@ final class BrokerLinks {
         @Override
         public void handleTimeout() {
           if (callbacksById.containsKey(callId)) {
+            onFailure.run();
             closeIfSilent();
           }
         }
@@ -214,7 +220,7 @@ final class BrokerLinks {
 
     @Override
     public void handleConnect() {
-      unreachableIds.remove(receiver.brokerId());
+      routesByBrokerId.remove(receiver.brokerId());
     }
 
     @Override
@@ -230,7 +236,8 @@ final class BrokerLinks {
 
     @Override
     public void handleClose(CloseReason reason) {
-      unreachableIds.add(receiver.brokerId());
+      routesByBrokerId.putIfAbsent(
+          receiver.brokerId(), new RelayRoute(brokerId, receiver.brokerId()));
       close();
     }
 

@@ -121,6 +121,27 @@ class TransactionCoordinatorTest {
         .isEqualTo(2);
   }
 
+  /** Broker 4 is on the coordinator's side of the cut, like another disk of its node. */
+  @Test
+  void keepsRelayThatReachesLeader() {
+    scenario.network.partition(
+        List.of(scenario.getMachine(4), scenario.getMachine(5)), List.of(scenario.getMachine(1)));
+    for (int index = 0; index < 3; index++) {
+      writeValue("a");
+      commitTransaction();
+    }
+    scenario.runForMillis(10_000);
+    long startNanos = scenario.simulator.getNanos();
+
+    for (int index = 0; index < 20; index++) {
+      writeValue("b");
+      commitTransaction();
+    }
+
+    assertThat(Duration.ofNanos(scenario.simulator.getNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
   /**
    * The marker is repeated on another route, and its first copy arrives in the next transaction.
    */
