@@ -78,6 +78,9 @@ public final class FeatureLevels {
   /** The lowest level at which the first metadata entry of an epoch has a random id. */
   public static final int RAFT_EPOCH_IDS = 7;
 
+  /** The lowest level at which the active controller tells the brokers how far behind it is. */
+  public static final int REPORTS_BACKLOG = 9;
+
   /** The lowest level at which a replication frame states its sender's shortage of CPU time. */
   public static final int REPORTS_CPU_PRESSURE = 7;
 

@@ -33,6 +33,9 @@ final class ControllerChannel implements ConnectionHandler {
 
   private static final int MAX_TIMEOUT_DOUBLING_COUNT = 3;
 
+  /** A request waits for the controller's loop to read it, for its turn and for its commit. */
+  private static final int BACKLOG_TIMEOUT_FACTOR = 4;
+
   private record PendingRequest(
       ControllerRequest request, Consumer<ControllerResponse.Envelope> callback) {}
 
@@ -55,6 +58,11 @@ final class ControllerChannel implements ConnectionHandler {
 
   /** Consecutive timeouts. Each doubles the next, so a slow request is not repeated without end. */
   private int timeoutCount;
+
+  /** When {@link #responseTimer} was started, and the longest reported backlog since then. */
+  private long waitStartNanos;
+
+  private long maxBacklogNanos;
 
   ControllerChannel(NodeRuntime runtime, EventLoop loop, Settings settings, Observer observer) {
     this.observer = observer;
@@ -122,6 +130,11 @@ final class ControllerChannel implements ConnectionHandler {
       closeConnection();
       openConnection();
     }
+  }
+
+  /** Extends the timeout, because repeated requests would only delay a busy controller further. */
+  void recordBacklog(long backlogNanos) {
+    maxBacklogNanos = Math.max(maxBacklogNanos, backlogNanos);
   }
 
   @Override
@@ -205,10 +218,21 @@ final class ControllerChannel implements ConnectionHandler {
 
   private void startResponseTimer() {
     if (responseTimer == null && !pendingRequests.isEmpty()) {
-      responseTimer =
-          loop.schedule(
-              responseTimeoutNanos << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLING_COUNT),
-              this::handleResponseTimeout);
+      waitStartNanos = loop.getNanos();
+      maxBacklogNanos = 0;
+      checkResponseTimeout();
+    }
+  }
+
+  private void checkResponseTimeout() {
+    long timeoutNanos =
+        (responseTimeoutNanos << Math.min(timeoutCount, MAX_TIMEOUT_DOUBLING_COUNT))
+            + BACKLOG_TIMEOUT_FACTOR * maxBacklogNanos;
+    long remainingNanos = waitStartNanos + timeoutNanos - loop.getNanos();
+    if (remainingNanos > 0) {
+      responseTimer = loop.schedule(remainingNanos, this::checkResponseTimeout);
+    } else {
+      handleResponseTimeout();
     }
   }
 

@@ -42,6 +42,19 @@ public record IsrProposal(
     return new IsrProposal(partitionId, state.leaderEpoch(), state.partitionEpoch(), members);
   }
 
+  /** Returns whether this removes an ISR member, or belongs to a partition with an ELR. */
+  public boolean isUrgent(ClusterImage image) {
+    PartitionState state = image.getPartition(partitionId);
+    if (state == null) {
+      return false;
+    }
+    int removedMask = state.isrMask();
+    for (Member member : isr) {
+      removedMask &= ~state.getReplicaBit(member.brokerId());
+    }
+    return removedMask != 0 || state.elrMask() != 0;
+  }
+
   /**
    * A replica, and the broker epoch of the incarnation whose progress the leader observed.
    *

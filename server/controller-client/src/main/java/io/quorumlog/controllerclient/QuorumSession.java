@@ -43,6 +43,8 @@ public final class QuorumSession implements ControllerSession {
   private final MetadataView metadata;
   private final Observer observer;
   private final ControllerChannel channel;
+  private final IsrProposalWindow urgentProposals;
+  private final IsrProposalWindow otherProposals;
   private final Registrar registrar;
   private final MetadataBarrier barrier;
   private final long responseTimeoutNanos;
@@ -76,6 +78,8 @@ public final class QuorumSession implements ControllerSession {
     this.metadata = metadata;
     this.observer = observer;
     this.channel = new ControllerChannel(runtime, loop, settings, observer);
+    this.urgentProposals = new IsrProposalWindow(channel);
+    this.otherProposals = new IsrProposalWindow(channel);
     this.registrar = new Registrar(runtime, loop, settings, identity, history, metadata, channel);
     this.barrier = new MetadataBarrier(loop, metadata, channel);
     this.responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
@@ -165,15 +169,10 @@ public final class QuorumSession implements ControllerSession {
   @Override
   public void proposeIsrChanges(
       List<IsrProposal> proposals, Consumer<List<IsrProposal.Outcome>> callback) {
-    channel.sendRequest(
-        new ControllerRequest.ChangeIsrs(brokerId, getBrokerEpoch(), List.copyOf(proposals)),
-        envelope -> {
-          if (!(envelope.response() instanceof ControllerResponse.IsrOutcomes result)) {
-            throw new InvariantViolationException(
-                "unexpected response to ISR proposals: " + envelope.response());
-          }
-          callback.accept(result.outcomes());
-        });
+    var changes =
+        new ControllerRequest.ChangeIsrs(brokerId, getBrokerEpoch(), List.copyOf(proposals));
+    (changes.isUrgent(metadata.getImage()) ? urgentProposals : otherProposals)
+        .addRequest(changes, callback);
   }
 
   @Override
@@ -355,6 +354,7 @@ public final class QuorumSession implements ControllerSession {
       clockMajorityCount = view.majorityCount();
     }
     channel.setControllers(view.route(), view.connectedHops());
+    channel.recordBacklog(view.backlogNanos());
     view.commitOffsets().forEach(observer::handleCommitHint);
   }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockOriginsMillis each {@link HeartbeatLink#getClockOriginMillis}; empty unless most
  *     controllers answer, because a minority may share the broker's clock
  * @param majorityCount the size of a majority of all controllers, including silent ones
+ * @param backlogNanos the active controller's {@link ControllerStatus#backlogNanos}, or 0
  */
 record QuorumView(
     @Nullable ControllerRoute route,
@@ -24,14 +25,16 @@ record QuorumView(
     boolean isQuorumReachable,
     Map<Integer, Long> commitOffsets,
     List<Long> clockOriginsMillis,
-    int majorityCount) {
-  static final QuorumView EMPTY = new QuorumView(null, List.of(), false, Map.of(), List.of(), 1);
+    int majorityCount,
+    long backlogNanos) {
+  static final QuorumView EMPTY = new QuorumView(null, List.of(), false, Map.of(), List.of(), 1, 0);
 
   /** A link counts as responsive if its controller has answered since {@code sinceNanos}. */
   static QuorumView computeView(List<HeartbeatLink> links, long sinceNanos) {
     ControllerRoute route = null;
     List<ControllerRoute.Hop> connectedHops = new ArrayList<>();
     boolean isQuorumReachable = false;
+    long backlogNanos = 0;
     Map<Integer, Long> commitOffsets = new TreeMap<>();
     List<Long> clockOriginsMillis = new ArrayList<>();
     for (HeartbeatLink link : links) {
@@ -42,6 +45,9 @@ record QuorumView(
       connectedHops.add(link.getHop());
       commitOffsets.put(link.getHop().controllerId(), status.commitOffset());
       clockOriginsMillis.add(link.getClockOriginMillis(status));
+      if (status.leaderId() == link.getHop().controllerId()) {
+        backlogNanos = Math.max(backlogNanos, status.backlogNanos());
+      }
       isQuorumReachable |=
           link.hasAnsweredSince(sinceNanos) && status.leaderId() != Voter.NO_LEADER;
       if (status.leaderId() != Voter.NO_LEADER
@@ -55,7 +61,7 @@ record QuorumView(
       clockOriginsMillis.clear();
     }
     return new QuorumView(
-        route, connectedHops, isQuorumReachable, commitOffsets, clockOriginsMillis, majorityCount);
+        route, connectedHops, isQuorumReachable, commitOffsets, clockOriginsMillis, majorityCount, backlogNanos);
   }
 
   /**

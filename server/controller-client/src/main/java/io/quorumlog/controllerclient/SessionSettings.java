@@ -23,7 +23,7 @@ public final class SessionSettings {
           "controller.response.timeout.ms",
           1000,
           1,
-          "A broker replaces a connection on which a controller has not answered for this long.");
+          "A broker replaces a connection on which a controller has not answered for this long, plus four times the backlog that it reports.");
   public static final Setting<Duration> DUPLICATE_ID_TIMEOUT =
       Setting.ofMillis(
           "broker.duplicate.id.timeout.ms",

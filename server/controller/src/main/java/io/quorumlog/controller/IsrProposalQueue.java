@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.controller.liveness.LivenessMonitor;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.controller.leadership.IsrChanges;
@@ -27,10 +28,10 @@ final class IsrProposalQueue {
   private static final int MAX_PROPOSAL_COUNT = 8192;
 
   private record Request(
-      UUID channelId, ChangeIsrs changes, Consumer<ControllerResponse> responder) {}
+      UUID channelId, long arrivalNanos, ChangeIsrs changes, Consumer<ControllerResponse> responder) {}
 
+  private final ControllerContext context;
   private final DecisionPipeline pipeline;
-  private final PartitionTracker tracker;
 
   // Bounded by the leadership's limit on open requests.
   private final ArrayDeque<Request> urgentRequests = new ArrayDeque<>();
@@ -38,21 +39,24 @@ final class IsrProposalQueue {
 
   private boolean isEntryInFlight;
 
-  IsrProposalQueue(DecisionPipeline pipeline, PartitionTracker tracker) {
+  /** When the oldest request of the entry in flight has arrived, or {@link Long#MAX_VALUE}. */
+  private long entryArrivalNanos = Long.MAX_VALUE;
+
+  IsrProposalQueue(ControllerContext context, DecisionPipeline pipeline) {
+    this.context = context;
     this.pipeline = pipeline;
-    this.tracker = tracker;
   }
 
   void addRequest(UUID channelId, ChangeIsrs changes, Consumer<ControllerResponse> responder) {
     // Without an entry in flight, both queues are empty.
-    (isEntryInFlight && isUrgent(changes) ? urgentRequests : otherRequests)
-        .add(new Request(channelId, changes, responder));
+    (isEntryInFlight && changes.isUrgent(pipeline.getImage()) ? urgentRequests : otherRequests)
+        .add(new Request(channelId, context.loop().getNanos(), changes, responder));
     decideRequests();
+    reportBacklog();
   }
 
   /**
-   * Drops the undecided requests of a broker that has reconnected, and so repeats them. The copies
-   * would reach the limit on open requests, beyond which all brokers retry every 20 ms.
+   * Drops the undecided requests of a broker that has reconnected, and so repeats them.
    */
   void dropRequests(UUID channelId) {
     for (ArrayDeque<Request> requests : List.of(urgentRequests, otherRequests)) {
@@ -63,23 +67,15 @@ final class IsrProposalQueue {
     }
   }
 
-  /** Returns whether a proposal removes an ISR member, or belongs to a partition with an ELR. */
-  private boolean isUrgent(ChangeIsrs changes) {
-    for (IsrProposal proposal : changes.proposals()) {
-      PartitionState state = pipeline.getImage().getPartition(proposal.partitionId());
-      if (state != null && (state.elrMask() != 0 || removesMember(proposal, state))) {
-        return true;
+  /** Tells {@link LivenessMonitor} when the oldest unanswered request has arrived. */
+  private void reportBacklog() {
+    long oldestNanos = entryArrivalNanos;
+    for (ArrayDeque<Request> requests : List.of(urgentRequests, otherRequests)) {
+      if (!requests.isEmpty()) {
+        oldestNanos = Math.min(oldestNanos, requests.getFirst().arrivalNanos);
       }
     }
-    return false;
-  }
-
-  private static boolean removesMember(IsrProposal proposal, PartitionState state) {
-    int removedMask = state.isrMask();
-    for (IsrProposal.Member member : proposal.isr()) {
-      removedMask &= ~state.getReplicaBit(member.brokerId());
-    }
-    return removedMask != 0;
+    context.liveness().setOldestRequestNanos(oldestNanos);
   }
 
   private boolean hasRequests() {
@@ -90,11 +86,12 @@ final class IsrProposalQueue {
     if (isEntryInFlight || !hasRequests()) {
       return;
     }
-    var changes = new IsrChanges(pipeline.getImage(), tracker::getLeaderCount);
+    var changes = new IsrChanges(pipeline.getImage(), context.tracker()::getLeaderCount);
     List<Runnable> responses = new ArrayList<>();
     int proposalCount = 0;
     while (hasRequests() && proposalCount < MAX_PROPOSAL_COUNT) {
       Request request = (urgentRequests.isEmpty() ? otherRequests : urgentRequests).remove();
+      entryArrivalNanos = Math.min(entryArrivalNanos, request.arrivalNanos);
       proposalCount += request.changes.proposals().size();
       ControllerResponse response = changes.decideProposals(request.changes);
       responses.add(() -> request.responder.accept(response));
@@ -110,8 +107,10 @@ final class IsrProposalQueue {
                     .formatted(responses.size(), result));
           }
           isEntryInFlight = false;
+          entryArrivalNanos = Long.MAX_VALUE;
           responses.forEach(Runnable::run);
           decideRequests();
+          reportBacklog();
         });
   }
 }

@@ -61,7 +61,7 @@ final class Leadership {
     this.pipeline =
         new DecisionPipeline(
             context.voter(), leaderEpoch, context.committed(), context.liveness()::recordProgress);
-    this.isrProposals = new IsrProposalQueue(pipeline, context.tracker());
+    this.isrProposals = new IsrProposalQueue(context, pipeline);
     context.adminOperations().handleActivation(context.tracker().getPlacementLoad());
     this.originFilter = new OriginFilter(leaderEpoch);
     this.queries = new QuorumQueries(context, pipeline);

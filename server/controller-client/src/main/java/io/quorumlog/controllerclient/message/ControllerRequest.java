@@ -1,5 +1,6 @@
 package io.quorumlog.controllerclient.message;
 
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.WireCodec;
@@ -57,7 +58,12 @@ public sealed interface ControllerRequest {
   /** Proposes ISR changes for partitions that the sender leads. */
   @WireTag(2)
   record ChangeIsrs(int brokerId, long brokerEpoch, List<IsrProposal> proposals)
-      implements ControllerRequest {}
+      implements ControllerRequest {
+    /** Returns whether writes wait for one of the proposals. */
+    public boolean isUrgent(ClusterImage image) {
+      return proposals.stream().anyMatch(proposal -> proposal.isUrgent(image));
+    }
+  }
 
   /** Moves the sender's leaderships and ISR memberships. */
   @WireTag(3)

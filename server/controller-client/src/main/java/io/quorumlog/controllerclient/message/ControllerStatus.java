@@ -1,5 +1,7 @@
 package io.quorumlog.controllerclient.message;
 
+import io.quorumlog.common.wire.Since;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.Voter;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.List;
  * @param silentBrokerIds fenced brokers whose connections have stayed open. The active controller
  *     reports each once.
  * @param nonce if it is not 0, the broker answers with a {@link LivenessMessage.Echo}
+ * @param backlogNanos how long the oldest work of the active controller has been waiting
  */
 public record ControllerStatus(
     int leaderEpoch,
@@ -27,7 +30,8 @@ public record ControllerStatus(
     long wallClockMillis,
     boolean isSoleVoter,
     List<Integer> silentBrokerIds,
-    long nonce) {
+    long nonce,
+    @Since(value = FeatureLevels.REPORTS_BACKLOG, ignorable = true) long backlogNanos) {
   public static final WireCodec<ControllerStatus> CODEC = WireCodec.forType(ControllerStatus.class);
 
   public ControllerStatus withoutLeader() {
@@ -40,6 +44,7 @@ public record ControllerStatus(
         wallClockMillis,
         isSoleVoter,
         silentBrokerIds,
-        nonce);
+        nonce,
+        backlogNanos);
   }
 }

@@ -58,6 +58,7 @@ final class HeartbeatServer {
   private int leaderId = Voter.NO_LEADER;
   private boolean isActive;
   private long commitOffset;
+  private long backlogNanos;
   private boolean isSoleVoter;
 
   HeartbeatServer(
@@ -107,6 +108,10 @@ final class HeartbeatServer {
 
   void setCommitOffset(long commitOffset) {
     this.commitOffset = commitOffset;
+  }
+
+  void setBacklogNanos(long backlogNanos) {
+    this.backlogNanos = backlogNanos;
   }
 
   /** Tells every broker but the silent ones to free their clients. */
@@ -264,7 +269,8 @@ final class HeartbeatServer {
                 loop.getWallClockMillis(),
                 isSoleVoter,
                 silentBrokerIds,
-                nonce));
+                nonce,
+                backlogNanos));
         sentCommitOffset = commitOffset;
         hasSkippedAnswer = false;
       }

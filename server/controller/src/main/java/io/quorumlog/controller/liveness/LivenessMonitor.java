@@ -68,6 +68,7 @@ public final class LivenessMonitor {
   private final LoopWatchdog watchdog;
   private final List<Runnable> crashWaiters = new ArrayList<>();
   private Map<Integer, Endpoint> otherVoters = Map.of();
+  private volatile long oldestRequestNanos = Long.MAX_VALUE;
   private int leaderEpoch;
   private boolean isActive;
   private boolean isEvaluationScheduled;
@@ -130,6 +131,11 @@ public final class LivenessMonitor {
     watchdog.recordProgress();
   }
 
+  /** Sets when the oldest unanswered ISR request has arrived, or {@link Long#MAX_VALUE} for none. */
+  public void setOldestRequestNanos(long arrivalNanos) {
+    oldestRequestNanos = arrivalNanos;
+  }
+
   /** Follows the committed image. */
   public void handleDelta(MetadataDelta delta) {
     recordProgress();
@@ -149,6 +155,7 @@ public final class LivenessMonitor {
   }
 
   public void handleLeaderChange(int newLeaderEpoch, int leaderId) {
+    oldestRequestNanos = Long.MAX_VALUE;
     loop.execute(
         () -> {
           leaderEpoch = newLeaderEpoch;
@@ -228,6 +235,8 @@ public final class LivenessMonitor {
       server.closeIdleConnections();
       table.removeStaleEntries(detector.getImage());
     }
+    long backlogStartNanos = Math.min(oldestRequestNanos, watchdog.getProbeStartNanos());
+    server.setBacklogNanos(Math.max(0, loop.getNanos() - backlogStartNanos));
     if (!isActive) {
       detector.observeFleet();
       releaseWaiters();

@@ -22,7 +22,10 @@ final class LoopWatchdog {
   private final PauseAwareClock clock;
   private final long timeoutNanos;
   private volatile boolean hasProgressed;
-  private boolean probePending;
+
+  /** When the pending probe was sent, pauses included, or {@link Long#MAX_VALUE} without one. */
+  private long probeStartNanos = Long.MAX_VALUE;
+
   private long timeoutStartNanos;
   private long lastCpuNanos;
   private long lastRunningNanos;
@@ -48,14 +51,18 @@ final class LoopWatchdog {
     hasProgressed = true;
   }
 
+  long getProbeStartNanos() {
+    return probeStartNanos;
+  }
+
   /**
    * Probes the watched loop, and returns true once for each {@code timeoutNanos} in which it has
    * not answered, or sooner if its thread is blocked. A pause of the whole process does not count.
    * {@link #handleProbeAnswer} can extend that timeout.
    */
   boolean detectStall() {
-    if (!probePending) {
-      probePending = true;
+    if (probeStartNanos == Long.MAX_VALUE) {
+      probeStartNanos = loop.getNanos();
       timeoutStartNanos = clock.getNanos();
       if (timeoutStartNanos > extensionEndNanos) {
         probeTimeoutNanos = timeoutNanos;
@@ -87,7 +94,7 @@ final class LoopWatchdog {
    * timeout doubles until one of them completes it in time.
    */
   private void handleProbeAnswer() {
-    probePending = false;
+    probeStartNanos = Long.MAX_VALUE;
     if (hasProbeTimedOut) {
       hasProbeTimedOut = false;
       probeTimeoutNanos *= 2;
