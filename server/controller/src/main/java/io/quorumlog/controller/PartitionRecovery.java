@@ -1,5 +1,8 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.controller.RecoveryTable.Recovery;
+import io.quorumlog.controller.RecoveryTable.Answer;
+import io.quorumlog.controller.leadership.PartitionSet;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
 import io.quorumlog.controller.leadership.OperatorElections;
@@ -48,26 +51,20 @@ final class PartitionRecovery implements ReplicaAnswers {
   /** With fewer answers from ELR members, a single rollback would lose records. */
   private static final int MIN_ELR_COUNT_AFTER_TIMEOUT = 2;
 
-  private record Answer(long brokerEpoch, ReplicaPosition position, long receivedNanos) {}
+  /** The share of the heap that the probes in flight may take, and the size of one question. */
+  private static final int PROBE_HEAP_DIVISOR = 32;
+
+  private static final int PROBED_PARTITION_BYTES = 128;
+  private static final int MIN_PARTITIONS_PER_PROBE = 64;
+
+  /** A question about a partition that has no leader in the committed {@code leaderEpoch}. */
+  private record Question(PartitionId partitionId, int leaderEpoch) {}
 
   /** The results of one task. {@code waitingPartitions} have just started their timeout. */
   private record Round(
       List<Election> elections,
       List<Election> uncleanElections,
-      List<PartitionId> waitingPartitions) {}
-
-  /** The recovery of one partition in one leader epoch. */
-  private static final class Recovery {
-    final int leaderEpoch;
-    final Map<Integer, Answer> answersByBrokerId = new HashMap<>(4);
-
-    /** When the wait for inactive brokers ends. Never, unless the timeout is switched on. */
-    long deadlineNanos = Long.MAX_VALUE;
-
-    Recovery(int leaderEpoch) {
-      this.leaderEpoch = leaderEpoch;
-    }
-  }
+      PartitionSet waitingPartitions) {}
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -79,11 +76,11 @@ final class PartitionRecovery implements ReplicaAnswers {
   /** The value of {@link ControllerSettings#RECOVERY_WAIT}, which is negative if it is off. */
   private final long waitNanos;
 
-  private final Map<PartitionId, Recovery> recoveries = new HashMap<>();
-  private final LinkedHashSet<PartitionId> changedPartitions = new LinkedHashSet<>();
+  private final RecoveryTable recoveries = new RecoveryTable();
+  private final PartitionSet changedPartitions = new PartitionSet();
 
   /** The partitions that each broker has yet to be asked about. */
-  private final Map<Integer, Set<PartitionId>> unaskedPartitions = new TreeMap<>();
+  private final Map<Integer, PartitionSet> unaskedPartitions = new TreeMap<>();
 
   private final Set<Integer> probedBrokerIds = new HashSet<>();
   private boolean examinationScheduled;
@@ -101,9 +98,7 @@ final class PartitionRecovery implements ReplicaAnswers {
 
   /** Follows the committed image. The tracker has already applied {@code delta}. */
   void handleDelta(MetadataDelta delta) {
-    if (!delta.deletedTopicIds().isEmpty()) {
-      recoveries.keySet().retainAll(tracker.getLeaderlessPartitions());
-    }
+    delta.deletedTopicIds().forEach(recoveries::removeTopic);
     if (tracker.getLeaderlessPartitions().isEmpty()) {
       recoveries.clear();
       return;
@@ -128,18 +123,19 @@ final class PartitionRecovery implements ReplicaAnswers {
 
   @Override
   public @Nullable ReplicaPosition findPosition(PartitionId partitionId, int brokerId) {
-    Recovery recovery = recoveries.get(partitionId);
     PartitionState state = pipeline.getImage().getPartition(partitionId);
+    return state == null
+        ? null
+        : findPosition(recoveries.getRecovery(partitionId, state.leaderEpoch()), brokerId);
+  }
+
+  private @Nullable ReplicaPosition findPosition(Recovery recovery, int brokerId) {
     BrokerRegistration broker = pipeline.getImage().getBroker(brokerId);
-    if (recovery == null
-        || state == null
-        || state.leaderEpoch() != recovery.leaderEpoch
-        || broker == null
-        || broker.state() != BrokerRegistration.State.ACTIVE) {
-      return null;
-    }
-    Answer answer = recovery.answersByBrokerId.get(brokerId);
-    return answer != null && answer.brokerEpoch() == broker.brokerEpoch()
+    Answer answer = recovery.findAnswer(brokerId);
+    return broker != null
+            && broker.state() == BrokerRegistration.State.ACTIVE
+            && answer != null
+            && answer.brokerEpoch() == broker.brokerEpoch()
         ? answer.position()
         : null;
   }
@@ -158,7 +154,7 @@ final class PartitionRecovery implements ReplicaAnswers {
       if (leaderlessPartitions.contains(partitionId)) {
         changedPartitions.add(partitionId);
       } else {
-        recoveries.remove(partitionId);
+        recoveries.removeRecovery(partitionId);
       }
     }
     if (!examinationScheduled && !changedPartitions.isEmpty()) {
@@ -171,9 +167,9 @@ final class PartitionRecovery implements ReplicaAnswers {
     if (pipeline.isClosed()) {
       return;
     }
-    Round round = new Round(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    for (int count = 0; count < MAX_PARTITIONS_PER_TASK && !changedPartitions.isEmpty(); count++) {
-      examinePartition(changedPartitions.removeFirst(), round);
+    Round round = new Round(new ArrayList<>(), new ArrayList<>(), new PartitionSet());
+    for (PartitionId partitionId : changedPartitions.takeOldest(MAX_PARTITIONS_PER_TASK)) {
+      examinePartition(partitionId, round);
     }
     if (!round.elections().isEmpty()) {
       LOG.info("Electing leaders in {} partitions with an empty ISR", round.elections().size());
@@ -190,31 +186,39 @@ final class PartitionRecovery implements ReplicaAnswers {
           OperatorElections.planUncleanElections(pipeline.getImage(), round.uncleanElections()));
     }
     if (!round.waitingPartitions().isEmpty()) {
-      loop.schedule(waitNanos, () -> markChanged(round.waitingPartitions()));
+      scheduleExamination(waitNanos, round.waitingPartitions());
     }
     List.copyOf(unaskedPartitions.keySet()).forEach(this::probeBroker);
     examinationScheduled = false;
     markChanged(List.of());
   }
 
-  private void examinePartition(PartitionId partitionId, Round round) {
-    ClusterImage image = pipeline.getImage();
-    PartitionState state = image.getPartition(partitionId);
+  private void scheduleExamination(long delayNanos, PartitionSet partitionIds) {
+    loop.schedule(delayNanos, () -> markChanged(partitionIds));
+  }
+
+  /** Returns the partition's state if it has no leader, in a leader epoch that is committed. */
+  private @Nullable PartitionState findLeaderlessState(PartitionId partitionId) {
+    PartitionState state = pipeline.getImage().getPartition(partitionId);
     PartitionState committedState = committed.getImage().getPartition(partitionId);
-    if (state == null
-        || committedState == null
-        || state.leaderId() != PartitionState.NO_LEADER
-        || state.leaderEpoch() != committedState.leaderEpoch()) {
+    return state != null
+            && committedState != null
+            && state.leaderId() == PartitionState.NO_LEADER
+            && state.leaderEpoch() == committedState.leaderEpoch()
+        ? state
+        : null;
+  }
+
+  private void examinePartition(PartitionId partitionId, Round round) {
+    PartitionState state = findLeaderlessState(partitionId);
+    if (state == null) {
       return;
     }
-    Recovery recovery =
-        recoveries.compute(
-            partitionId,
-            (_, existing) ->
-                existing != null && existing.leaderEpoch == state.leaderEpoch()
-                    ? existing
-                    : new Recovery(state.leaderEpoch()));
-    Outcome outcome = RecoveryRule.evaluateAnswers(image, partitionId, state, this);
+    ClusterImage image = pipeline.getImage();
+    Recovery recovery = recoveries.getRecovery(partitionId, state.leaderEpoch());
+    Outcome outcome =
+        RecoveryRule.evaluateAnswers(
+            image, partitionId, state, (_, brokerId) -> findPosition(recovery, brokerId));
     if (outcome instanceof Outcome.Electable(Election election)) {
       round.elections().add(election);
       return;
@@ -223,10 +227,10 @@ final class PartitionRecovery implements ReplicaAnswers {
     if (waitNanos >= 0
         && outcome instanceof Outcome.AwaitsBrokers(Election election, int intactElrCount)
         && intactElrCount >= MIN_ELR_COUNT_AFTER_TIMEOUT) {
-      if (recovery.deadlineNanos == Long.MAX_VALUE) {
-        recovery.deadlineNanos = loop.getNanos() + waitNanos;
+      if (recovery.deadlineNanos() == 0) {
+        recoveries.putRecovery(partitionId, recovery.withDeadline(loop.getNanos() + waitNanos));
         round.waitingPartitions().add(partitionId);
-      } else if (loop.getNanos() >= recovery.deadlineNanos) {
+      } else if (loop.getNanos() >= recovery.deadlineNanos()) {
         round.uncleanElections().add(election);
       }
     }
@@ -239,74 +243,111 @@ final class PartitionRecovery implements ReplicaAnswers {
       BrokerRegistration broker = image.getBroker(brokerId);
       if (broker != null
           && broker.state() == BrokerRegistration.State.ACTIVE
-          && needsAnswer(partitionId, recovery, brokerId)) {
-        unaskedPartitions.computeIfAbsent(brokerId, _ -> new LinkedHashSet<>()).add(partitionId);
+          && needsAnswer(recovery, brokerId)) {
+        unaskedPartitions.computeIfAbsent(brokerId, _ -> new PartitionSet()).add(partitionId);
       }
     }
   }
 
-  private boolean needsAnswer(PartitionId partitionId, Recovery recovery, int brokerId) {
-    Answer answer = recovery.answersByBrokerId.get(brokerId);
+  private boolean needsAnswer(Recovery recovery, int brokerId) {
+    Answer answer = recovery.findAnswer(brokerId);
     return answer == null
-        || findPosition(partitionId, brokerId) == null
-        || (answer.position().damaged()
-            && loop.getNanos() - answer.receivedNanos() >= Timing.POLL_INTERVAL_NANOS);
+        || findPosition(recovery, brokerId) == null
+        || (answer.position().damaged() && loop.getNanos() >= answer.pollNanos());
   }
 
   private void probeBroker(int brokerId) {
     if (pipeline.isClosed() || probedBrokerIds.contains(brokerId)) {
       return;
     }
-    Set<PartitionId> partitionIds = unaskedPartitions.remove(brokerId);
     BrokerRegistration broker = pipeline.getImage().getBroker(brokerId);
-    if (partitionIds == null || broker == null) {
+    if (broker == null || broker.state() != BrokerRegistration.State.ACTIVE) {
+      // Its partitions are examined again once it is active.
+      unaskedPartitions.remove(brokerId);
       return;
     }
-    Map<PartitionId, Recovery> askedRecoveries = new LinkedHashMap<>();
-    for (PartitionId partitionId : partitionIds) {
-      Recovery recovery = recoveries.get(partitionId);
-      if (recovery != null && needsAnswer(partitionId, recovery, brokerId)) {
-        askedRecoveries.put(partitionId, recovery);
-      }
-    }
-    if (!askedRecoveries.isEmpty()) {
+    List<Question> questions = takeQuestions(brokerId);
+    if (!questions.isEmpty()) {
       probedBrokerIds.add(brokerId);
       ProbeRequest request =
-          new ProbeRequest(
-              committed.getImage().getEndOffset(), List.copyOf(askedRecoveries.keySet()));
+          new ProbeRequest(committed.getImage().getEndOffset(), listPartitionIds(questions));
       liveness.sendProbe(
           broker,
           request,
           Timing.QUERY_TIMEOUT_NANOS,
-          result -> handleProbeResult(broker, askedRecoveries, result));
+          result -> handleProbeResult(broker, questions, result));
     }
   }
 
+  /** Returns the questions of the broker's next probe, or none if all are answered. */
+  private List<Question> takeQuestions(int brokerId) {
+    int maxCount =
+        Math.clamp(
+            runtime.getMaxHeapBytes()
+                / (PROBE_HEAP_DIVISOR * PROBED_PARTITION_BYTES)
+                / pipeline.getImage().getBrokers().size(),
+            MIN_PARTITIONS_PER_PROBE,
+            MAX_PARTITIONS_PER_TASK);
+    List<Question> questions = new ArrayList<>();
+    PartitionSet partitionIds = unaskedPartitions.getOrDefault(brokerId, new PartitionSet());
+    while (questions.size() < maxCount && !partitionIds.isEmpty()) {
+      for (PartitionId partitionId : partitionIds.takeOldest(maxCount - questions.size())) {
+        PartitionState state = findLeaderlessState(partitionId);
+        if (state != null
+            && needsAnswer(recoveries.getRecovery(partitionId, state.leaderEpoch()), brokerId)) {
+          questions.add(new Question(partitionId, state.leaderEpoch()));
+        }
+      }
+    }
+    if (partitionIds.isEmpty()) {
+      unaskedPartitions.remove(brokerId);
+    }
+    return questions;
+  }
+
   private void handleProbeResult(
-      BrokerRegistration broker,
-      Map<PartitionId, Recovery> askedRecoveries,
-      BrokerProbe.Result result) {
+      BrokerRegistration broker, List<Question> questions, BrokerProbe.Result result) {
     Runnable reexamine =
         () -> {
           probedBrokerIds.remove(broker.brokerId());
-          markChanged(askedRecoveries.keySet());
+          markChanged(listPartitionIds(questions));
           probeBroker(broker.brokerId());
         };
     if (result instanceof BrokerProbe.Result.Answered(List<ReplicaPosition> positions)
-        && positions.size() == askedRecoveries.size()) {
-      int index = 0;
-      for (Recovery recovery : askedRecoveries.values()) {
-        recovery.answersByBrokerId.put(
-            broker.brokerId(),
-            new Answer(broker.brokerEpoch(), positions.get(index++), loop.getNanos()));
-      }
-      if (positions.stream().anyMatch(ReplicaPosition::damaged)) {
-        loop.schedule(Timing.POLL_INTERVAL_NANOS, () -> markChanged(askedRecoveries.keySet()));
-      }
+        && positions.size() == questions.size()) {
+      recordAnswers(broker, questions, positions);
       reexamine.run();
     } else {
       runtime.countEvent("controller.position_probe_failed");
       loop.schedule(Timing.RETRY_BACKOFF_NANOS, reexamine);
     }
+  }
+
+  private void recordAnswers(
+      BrokerRegistration broker, List<Question> questions, List<ReplicaPosition> positions) {
+    var damagedIds = new PartitionSet();
+    for (int index = 0; index < questions.size(); index++) {
+      PartitionId partitionId = questions.get(index).partitionId();
+      PartitionState state = findLeaderlessState(partitionId);
+      if (state == null || state.leaderEpoch() != questions.get(index).leaderEpoch()) {
+        continue;
+      }
+      ReplicaPosition position = positions.get(index);
+      long pollNanos = 0;
+      if (position.damaged()) {
+        pollNanos = loop.getNanos() + Timing.POLL_INTERVAL_NANOS;
+        damagedIds.add(partitionId);
+      }
+      var answer = new Answer(broker.brokerId(), broker.brokerEpoch(), position, pollNanos);
+      recoveries.putRecovery(
+          partitionId, recoveries.getRecovery(partitionId, state.leaderEpoch()).withAnswer(answer));
+    }
+    if (!damagedIds.isEmpty()) {
+      scheduleExamination(Timing.POLL_INTERVAL_NANOS, damagedIds);
+    }
+  }
+
+  private static List<PartitionId> listPartitionIds(List<Question> questions) {
+    return questions.stream().map(Question::partitionId).toList();
   }
 }

@@ -35,8 +35,19 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
 
   private static final int MAX_EXEMPT_VALUE_LENGTH = 20;
 
-  /** One topic's part of the model that the active controller builds for each balancer plan. */
-  private static final long BALANCER_TOPIC_BYTES = 300;
+  /**
+   * One topic's part of the load reports, of their history, and of the model that the active
+   * controller builds for each balancer plan.
+   */
+  private static final long CONTROLLER_TOPIC_BYTES = 700;
+
+  /**
+   * A controller's state for a partition in an outage: its commit bound or its pending failback,
+   * and the answer of each replica while it has no leader. Its traffic takes less.
+   */
+  private static final long CONTROLLER_PARTITION_BYTES = 100;
+
+  private static final long CONTROLLER_REPLICA_BYTES = 32;
 
   /** Returns {@code decision}, or one without records in which its successful items have failed. */
   Decision<List<TopicResult>> admitDecision(
@@ -102,7 +113,10 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
           image.getBroker(node.getKey()) == null ? 0 : placer.getReplicaCount(node.getKey());
       long requiredBytes = MemoryBudget.computeStoredStateBytes(replicaCount, metadataBytes);
       if (heapBytesByControllerId.containsKey(node.getKey())) {
-        requiredBytes += BALANCER_TOPIC_BYTES * topicCount;
+        requiredBytes +=
+            CONTROLLER_TOPIC_BYTES * topicCount
+                + CONTROLLER_PARTITION_BYTES * placer.getPartitionCount()
+                + CONTROLLER_REPLICA_BYTES * placer.getTotalReplicaCount();
       }
       long limitBytes = MemoryBudget.computeStoredStateLimit(node.getValue());
       // New partitions leave room for the throttles and ACLs that operating a full cluster needs.

@@ -49,7 +49,7 @@ public final class DisconnectedLeaderMoves {
       PartitionTracker tracker,
       Map<Integer, Heartbeat> healthyHeartbeats,
       Set<Integer> silentBrokerIds) {
-    Set<PartitionId> partitionIds = new LinkedHashSet<>(tracker.getSuspendedPartitions());
+    Set<PartitionId> partitionIds = new PartitionSet(tracker.getSuspendedPartitions());
     for (int brokerId : silentBrokerIds) {
       image.listPartitionsOfBroker(brokerId).stream()
           .filter(id -> Objects.requireNonNull(image.getPartition(id)).leaderId() == brokerId)

@@ -26,8 +26,8 @@ public final class PartitionTracker {
   record LastChange(int partitionEpoch, long endOffset, long appliedNanos) {}
 
   private final Int2IntOpenHashMap leaderCounts = new Int2IntOpenHashMap();
-  private final Set<PartitionId> leaderlessPartitions = new LinkedHashSet<>();
-  private final Set<PartitionId> suspendedPartitions = new LinkedHashSet<>();
+  private final Set<PartitionId> leaderlessPartitions = new PartitionSet();
+  private final Set<PartitionId> suspendedPartitions = new PartitionSet();
   private final PlacementLoad placementLoad = new PlacementLoad();
   private final FailbackCandidates failbackCandidates = new FailbackCandidates();
   private final Map<PartitionId, LastChange> completableReassignments = new LinkedHashMap<>();

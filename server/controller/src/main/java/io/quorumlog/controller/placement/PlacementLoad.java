@@ -115,6 +115,10 @@ public final class PlacementLoad {
     return partitionCount;
   }
 
+  long getTotalReplicaCount() {
+    return replicaCounts.values().intStream().asLongStream().sum();
+  }
+
   int getReplicaCount(int brokerId) {
     return replicaCounts.get(brokerId);
   }

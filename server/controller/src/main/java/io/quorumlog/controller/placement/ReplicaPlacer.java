@@ -144,6 +144,14 @@ public final class ReplicaPlacer {
     return load.getReplicaCount(brokerId);
   }
 
+  public int getPartitionCount() {
+    return load.getPartitionCount();
+  }
+
+  public long getTotalReplicaCount() {
+    return load.getTotalReplicaCount();
+  }
+
   public void movePartition(int[] previousReplicas, int[] replicas) {
     load.movePartition(previousReplicas, replicas);
   }

@@ -36,11 +36,19 @@ class HeapAdmissionTest {
   }
 
   @Test
-  void reservesControllerHeapForBalancerModel() {
+  void reservesControllerHeapForLoadReportsAndBalancerModel() {
     var heaps = new NodeHeaps(9001, HEAP_BYTES);
 
-    assertThat(admitsTopics(heaps, 80_000, 1, _ -> Map.of())).isTrue();
-    assertThat(admitsTopics(heaps, 110_000, 1, _ -> Map.of())).isFalse();
+    assertThat(admitsTopics(heaps, 50_000, 1, _ -> Map.of())).isTrue();
+    assertThat(admitsTopics(heaps, 60_000, 1, _ -> Map.of())).isFalse();
+  }
+
+  @Test
+  void reservesControllerHeapForLeaderlessPartitions() {
+    var heaps = new NodeHeaps(9001, HEAP_BYTES);
+
+    assertThat(admitsTopics(heaps, 2000, 100, _ -> Map.of())).isTrue();
+    assertThat(admitsTopics(heaps, 3000, 100, _ -> Map.of())).isFalse();
   }
 
   @Test
@@ -54,7 +62,8 @@ class HeapAdmissionTest {
 
   @Test
   void admitsDesignSizeWithDistinctSettings() {
-    var heaps = new NodeHeaps(9001, HEAP_BYTES);
+    // The manual gives the controllers of this size 1 GiB, and its brokers 0.5 GiB.
+    var heaps = new NodeHeaps(9001, 2 * HEAP_BYTES);
     heaps.recordBroker(0, HEAP_BYTES);
     IntFunction<Map<String, String>> overridesFactory =
         index ->
@@ -97,7 +106,9 @@ class HeapAdmissionTest {
           new MetadataRecord.AddPartitions(
               topicId, Collections.nCopies(partitionsPerTopic, partition)));
     }
-    var admission = new HeapAdmission(heaps, new ReplicaPlacer(PlacementConfig.DEFAULT));
+    var placer = new ReplicaPlacer(PlacementConfig.DEFAULT);
+    placer.countPartition(partition.replicas(), topicCount * partitionsPerTopic);
+    var admission = new HeapAdmission(heaps, placer);
     return admission.findViolation(admin.image, records) == null;
   }
 
