@@ -38,21 +38,8 @@ import org.slf4j.LoggerFactory;
 
 /** Accepts tokens that an RSA or EC key of a JWKS has signed. The first token fetches the keys. */
 public final class JwksTokenVerifier implements TokenVerifier {
-  private static final Logger LOG = LoggerFactory.getLogger(JwksTokenVerifier.class);
-  private static final int FETCH_TIMEOUT_MILLIS = 3000;
-  private static final int MAX_JWKS_BYTES = 1 << 20;
-
-  /** Any client can name an unknown key, which causes at most two fetches in this time. */
-  private static final long RATE_LIMIT_MILLIS = 10_000;
-
-  /** An outage of the issuer must not stop the clients that have valid tokens. */
-  private static final Duration MAX_OUTAGE = Duration.ofDays(36_500);
-
   private final OAuthConfig config;
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
-
-  /** Whether a fetch has failed during the current call of {@link #verifyToken}. */
-  private boolean hasFetchFailed;
 
   public JwksTokenVerifier(OAuthConfig config) {
     this.config = config;
@@ -60,12 +47,8 @@ public final class JwksTokenVerifier implements TokenVerifier {
     algorithms.addAll(JWSAlgorithm.Family.EC);
     processor.setJWSKeySelector(
         new JWSVerificationKeySelector<>(algorithms, createKeySource(config)));
-    processor.setJWSTypeVerifier(
-        new DefaultJOSEObjectTypeVerifier<>(
-            JOSEObjectType.JWT,
-            new JOSEObjectType("at+jwt"),
-            new JOSEObjectType("application/at+jwt"),
-            null));
+    // Issuers differ in the header typ, which Kafka ignores too.
+    processor.setJWSTypeVerifier((_, _) -> {});
     // The library looks up null in these sets, which Set.of does not permit.
     var claims =
         new DefaultJWTClaimsVerifier<SecurityContext>(
@@ -79,7 +62,6 @@ public final class JwksTokenVerifier implements TokenVerifier {
 
   @Override
   public Result verifyToken(String token) throws IOException {
-    hasFetchFailed = false;
     try {
       JWTClaimsSet claims = processor.process(SignedJWT.parse(token), null);
       return claims.getClaim(config.subjectClaimName()) instanceof String userName
@@ -96,13 +78,7 @@ public final class JwksTokenVerifier implements TokenVerifier {
       throw new IOException("the keys at %s are unavailable: %s".formatted(config.jwksUrl(), e), e);
     } catch (BadJWTException e) {
       return new Rejected("invalid claims: " + e.getMessage());
-    } catch (BadJOSEException | JOSEException e) {
-      if (hasFetchFailed) {
-        throw new IOException(
-            "the keys at %s are unavailable, and no previous one matches"
-                .formatted(config.jwksUrl()),
-            e);
-      }
+    } catch (BadJOSEException | JOSEException _) {
       return new Rejected("the token is not an access token that a key of the issuer has signed");
     } catch (ParseException | RuntimeException | StackOverflowError _) {
       // An exception that escapes a worker would halt the node.
@@ -110,47 +86,12 @@ public final class JwksTokenVerifier implements TokenVerifier {
     }
   }
 
-  private JWKSource<SecurityContext> createKeySource(OAuthConfig config) {
-    long refreshMillis = config.refreshInterval().toMillis();
+  private static JwksCache createKeySource(OAuthConfig config) {
     try {
-      return JWKSourceBuilder.<SecurityContext>create(
-              URI.create(config.jwksUrl()).toURL(), JwksTokenVerifier::fetchResource)
-          .refreshAheadCache(false)
-          .cache(refreshMillis, refreshMillis / 2)
-          .rateLimited(Math.min(RATE_LIMIT_MILLIS, refreshMillis / 2))
-          .outageTolerant(
-              MAX_OUTAGE.toMillis(),
-              _ -> {
-                hasFetchFailed = true;
-                LOG.warn("Cannot fetch {}, so its previous keys stay in use", config.jwksUrl());
-              })
-          .build();
+      return new JwksCache(URI.create(config.jwksUrl()).toURL(), config.refreshInterval());
     } catch (MalformedURLException | IllegalArgumentException e) {
       throw new StartupException(
           "invalid sasl.oauthbearer.jwks.endpoint.url: " + e.getMessage(), e);
-    }
-  }
-
-  /**
-   * Other tokens wait for a fetch, and socket timeouts bound neither a DNS lookup nor a response
-   * that arrives slowly. The interruption of a virtual thread closes its socket.
-   */
-  private static Resource fetchResource(URL url) throws IOException {
-    var retriever =
-        new DefaultResourceRetriever(FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_JWKS_BYTES);
-    var fetch = new FutureTask<>(() -> retriever.retrieveResource(url));
-    Thread.ofVirtual().name("jwks-fetch").start(fetch);
-    try {
-      return fetch.get(FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-    } catch (ExecutionException e) {
-      throw new IOException(e.getMessage(), e);
-    } catch (TimeoutException e) {
-      throw new IOException("no complete response in %d ms".formatted(FETCH_TIMEOUT_MILLIS), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException("the fetch was interrupted", e);
-    } finally {
-      fetch.cancel(/* mayInterruptIfRunning= */ true);
     }
   }
 }

@@ -1,5 +1,13 @@
 package io.quorumlog.node.oauth;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.crypto.opts.AllowWeakRSAKey;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.JOSEObjectType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -106,6 +114,55 @@ class JwksTokenVerifierTest {
   }
 
   @Test
+  void rotatesKeysBesideUnusableOnes() throws Exception {
+    verifier = createVerifier(Duration.ofMillis(100));
+    String token = signClaims(key, createClaims());
+    assertThat(verifier.verifyToken(token)).isInstanceOf(Accepted.class);
+    ECKey nextKey = generateKey("second");
+    Files.writeString(
+        jwksFile,
+        """
+        {"keys": [{"kty": "EC", "crv": "BP-256", "x": "AQ", "y": "AQ"}, 7, null, {}, %s]}
+        """
+            .formatted(nextKey.toPublicJWK()));
+    Thread.sleep(150);
+
+    assertThat(verifier.verifyToken(token)).isInstanceOf(Rejected.class);
+    assertThat(verifier.verifyToken(signClaims(nextKey, createClaims())))
+        .isInstanceOf(Accepted.class);
+  }
+
+  @Test
+  void retriesFailedFetchBeforeNextRefreshInterval() throws Exception {
+    verifier = createVerifier(Duration.ofSeconds(1));
+    String token = signClaims(key, createClaims());
+    assertThat(verifier.verifyToken(token)).isInstanceOf(Accepted.class);
+    Files.delete(jwksFile);
+    Thread.sleep(1100);
+    assertThat(verifier.verifyToken(token)).isInstanceOf(Accepted.class);
+    Files.writeString(jwksFile, new JWKSet(generateKey("second")).toString());
+    Thread.sleep(550);
+
+    assertThat(verifier.verifyToken(token)).isInstanceOf(Rejected.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1024,JWT,false", "2048,JWT,true", "2048,application/jwt,true", "2048,JOSE,true"})
+  void acceptsAnyTypeButNoShortRsaKey(int keyBits, String type, boolean isAccepted)
+      throws Exception {
+    RSAKey rsaKey = new RSAKeyGenerator(keyBits, /* allowWeakKeys= */ true).generate();
+    Files.writeString(jwksFile, new JWKSet(rsaKey).toString());
+    var token =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.RS256).type(new JOSEObjectType(type)).build(),
+            createClaims().build());
+    token.sign(new RSASSASigner(rsaKey, Set.of(AllowWeakRSAKey.getInstance())));
+
+    assertThat(verifier.verifyToken(token.serialize()))
+        .isInstanceOf(isAccepted ? Accepted.class : Rejected.class);
+  }
+
+  @Test
   void reportsOutageBeforeFirstFetch() throws Exception {
     Files.delete(jwksFile);
 
@@ -120,8 +177,6 @@ class JwksTokenVerifierTest {
     String token = signClaims(key, createClaims());
     assertThat(verifier.verifyToken(token)).isInstanceOf(Accepted.class);
     Files.delete(jwksFile);
-    // The library fetches again only in a later millisecond than that of its cached keys.
-    Thread.sleep(5);
 
     assertThatThrownBy(
             () -> verifier.verifyToken(signClaims(generateKey("second"), createClaims())))
