@@ -94,10 +94,6 @@ public final class NodeConfigFiles {
   }
 
   private static boolean isSecretKey(String key) {
-    // Most keys are ruled out here, so a restart does not load the other role's classes.
-    if (!key.contains("ssl.") && !key.contains("sasl.")) {
-      return false;
-    }
     return Stream.of(NodeRole.values())
         .map(role -> role.findSetting(key))
         .anyMatch(setting -> setting != null && setting.isSecret());

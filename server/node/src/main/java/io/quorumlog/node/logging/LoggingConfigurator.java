@@ -35,6 +35,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
 
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
+    // At DEBUG, the S3 client's signer logs each request with its session token.
+    loggerContext.getLogger("software.amazon.awssdk.http.auth").setAdditive(false);
     if (System.getProperty("logback.configurationFile") != null) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
