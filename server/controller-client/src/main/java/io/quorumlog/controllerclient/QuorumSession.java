@@ -1,6 +1,5 @@
 package io.quorumlog.controllerclient;
 
-import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;

@@ -61,7 +61,13 @@ record QuorumView(
       clockOriginsMillis.clear();
     }
     return new QuorumView(
-        route, connectedHops, isQuorumReachable, commitOffsets, clockOriginsMillis, majorityCount, backlogNanos);
+        route,
+        connectedHops,
+        isQuorumReachable,
+        commitOffsets,
+        clockOriginsMillis,
+        majorityCount,
+        backlogNanos);
   }
 
   /**

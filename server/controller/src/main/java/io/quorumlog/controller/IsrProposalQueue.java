@@ -1,14 +1,11 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.controller.liveness.LivenessMonitor;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.controller.leadership.IsrChanges;
-import io.quorumlog.controller.leadership.PartitionTracker;
-import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.controller.liveness.LivenessMonitor;
 import io.quorumlog.controllerclient.message.ControllerRequest.ChangeIsrs;
 import io.quorumlog.controllerclient.message.ControllerResponse;
-import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +25,10 @@ final class IsrProposalQueue {
   private static final int MAX_PROPOSAL_COUNT = 8192;
 
   private record Request(
-      UUID channelId, long arrivalNanos, ChangeIsrs changes, Consumer<ControllerResponse> responder) {}
+      UUID channelId,
+      long arrivalNanos,
+      ChangeIsrs changes,
+      Consumer<ControllerResponse> responder) {}
 
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
@@ -55,9 +55,7 @@ final class IsrProposalQueue {
     reportBacklog();
   }
 
-  /**
-   * Drops the undecided requests of a broker that has reconnected, and so repeats them.
-   */
+  /** Drops the undecided requests of a broker that has reconnected, and so repeats them. */
   void dropRequests(UUID channelId) {
     for (ArrayDeque<Request> requests : List.of(urgentRequests, otherRequests)) {
       List<Request> dropped =

@@ -1,11 +1,11 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.controller.RecoveryTable.Recovery;
-import io.quorumlog.controller.RecoveryTable.Answer;
-import io.quorumlog.controller.leadership.PartitionSet;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
+import io.quorumlog.controller.RecoveryTable.Answer;
+import io.quorumlog.controller.RecoveryTable.Recovery;
 import io.quorumlog.controller.leadership.OperatorElections;
+import io.quorumlog.controller.leadership.PartitionSet;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.leadership.RecoveryRule;
 import io.quorumlog.controller.leadership.RecoveryRule.Election;
@@ -24,10 +24,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,9 +59,7 @@ final class PartitionRecovery implements ReplicaAnswers {
 
   /** The results of one task. {@code waitingPartitions} have just started their timeout. */
   private record Round(
-      List<Election> elections,
-      List<Election> uncleanElections,
-      PartitionSet waitingPartitions) {}
+      List<Election> elections, List<Election> uncleanElections, PartitionSet waitingPartitions) {}
 
   private final NodeRuntime runtime;
   private final EventLoop loop;

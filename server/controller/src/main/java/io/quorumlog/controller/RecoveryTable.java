@@ -1,14 +1,14 @@
 package io.quorumlog.controller;
 
-import java.util.ArrayList;
-import io.quorumlog.common.wire.Varints;
-import io.quorumlog.common.FeatureLevels;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.Varints;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +52,7 @@ final class RecoveryTable {
   }
 
   private static final WireCodec<ReplicaPosition> POSITION_CODEC =
- WireCodec.forType(ReplicaPosition.class);
+      WireCodec.forType(ReplicaPosition.class);
 
   /** The encoded recoveries of one topic, by partition index. */
   private static final class TopicRows {

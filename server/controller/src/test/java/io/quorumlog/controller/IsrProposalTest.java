@@ -79,11 +79,17 @@ class IsrProposalTest {
   }
 
   /**
-   * At a level without backlog reports, the broker reconnects after 30, 90 and 210 ms. Four copies of all requests would exceed the limit on requests.
+   * At a level without backlog reports, the broker reconnects after 30, 90 and 210 ms. Four copies
+   * of all requests would exceed the limit on requests.
    */
   @Test
   void refusesNoRequestForCopiesOfProposalsThatWaitForSlowCommit() {
-    var slow = new ControlPlane(1, 3, 3, Map.of("controller.response.timeout.ms", "30", "simulated.feature.level.max", "8"));
+    var slow =
+        new ControlPlane(
+            1,
+            3,
+            3,
+            Map.of("controller.response.timeout.ms", "30", "simulated.feature.level.max", "8"));
     slow.brokers.forEach(broker -> broker.expandsIsrs = false);
     IsrProposal shrink = slow.getBroker(1).createProposal(slow.createPartition(1, 2, 3), 1, 2);
     Duration syncLatency = Duration.ofMillis(300);

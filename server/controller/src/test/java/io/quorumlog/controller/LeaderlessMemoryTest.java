@@ -50,7 +50,8 @@ class LeaderlessMemoryTest {
 
   private void restartBroker(int brokerId) {
     ScriptedBroker broker = cluster.getBroker(brokerId);
-    broker.position = new ReplicaPosition(1 << 28, 1 << 28, 1L << 30, 1L << 31, 1L << 31, false, false, false, 0);
+    broker.position =
+        new ReplicaPosition(1 << 28, 1 << 28, 1L << 30, 1L << 31, 1L << 31, false, false, false, 0);
     broker.machine.powerOn();
     broker.startProcess();
     cluster.waitForState(brokerId, State.ACTIVE, 10_000);

@@ -108,7 +108,9 @@ class SlowControllerTest {
   /** Returns 0 for a response. Every request with proposals here is larger than any response. */
   private static int countProposals(byte[] frame) {
     return frame.length > 16 * REQUEST_PROPOSAL_COUNT
-            && ControllerRequest.Envelope.CODEC.decodeFully(Unpooled.wrappedBuffer(frame).skipBytes(Integer.BYTES)).request()
+            && ControllerRequest.Envelope.CODEC
+                    .decodeFully(Unpooled.wrappedBuffer(frame).skipBytes(Integer.BYTES))
+                    .request()
                 instanceof ControllerRequest.ChangeIsrs changes
         ? changes.proposals().size()
         : 0;

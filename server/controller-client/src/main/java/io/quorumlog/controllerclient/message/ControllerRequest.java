@@ -1,12 +1,12 @@
 package io.quorumlog.controllerclient.message;
 
-import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.controllerclient.EndedIncarnation;
 import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.raft.VoterChange;
 import java.util.List;
 import java.util.Map;

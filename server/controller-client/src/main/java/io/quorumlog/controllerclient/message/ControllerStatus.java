@@ -1,7 +1,7 @@
 package io.quorumlog.controllerclient.message;
 
-import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.raft.Voter;
 import java.util.List;

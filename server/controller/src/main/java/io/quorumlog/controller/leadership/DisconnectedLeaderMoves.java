@@ -9,7 +9,6 @@ import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

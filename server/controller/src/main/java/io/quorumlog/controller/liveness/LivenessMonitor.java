@@ -131,7 +131,9 @@ public final class LivenessMonitor {
     watchdog.recordProgress();
   }
 
-  /** Sets when the oldest unanswered ISR request has arrived, or {@link Long#MAX_VALUE} for none. */
+  /**
+   * Sets when the oldest unanswered ISR request has arrived, or {@link Long#MAX_VALUE} for none.
+   */
   public void setOldestRequestNanos(long arrivalNanos) {
     oldestRequestNanos = arrivalNanos;
   }

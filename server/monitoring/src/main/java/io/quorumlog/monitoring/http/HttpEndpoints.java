@@ -1,17 +1,26 @@
 package io.quorumlog.monitoring.http;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
-import java.io.IOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -25,7 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class HttpEndpoints {
   private static final Logger LOG = LoggerFactory.getLogger(HttpEndpoints.class);
   private static final int THREAD_COUNT = 8;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
 
   /** These paths need no password, so that probes work. Their responses name no topic or group. */
   public static final String HEALTH_PATH_PREFIX = "/health/";
@@ -47,13 +57,21 @@ public final class HttpEndpoints {
 
   /** Without {@code tls} the server uses plain HTTP, and without passwords it serves everyone. */
   public record Security(
-      @Nullable SSLContext tls, Supplier<List<String>> passwords, Runnable denialListener) {
+      @Nullable Supplier<SSLEngine> tls,
+      Supplier<List<String>> passwords,
+      Runnable denialListener) {
     public static final Security OPEN = new Security(null, List::of, () -> {});
   }
 
   private final Map<String, RequestHandler> handlersByPath;
   private final boolean requiresLoopbackHost;
   private final Security security;
+  private final HttpConnections connections = new HttpConnections();
+
+  /** Health responses are small, so no client that stops reading can occupy these threads. */
+  private final ThreadPoolExecutor healthExecutor = createExecutor("http-health-");
+
+  private final ThreadPoolExecutor otherExecutor = createExecutor("http-");
 
   private HttpEndpoints(
       Map<String, RequestHandler> handlersByPath, boolean requiresLoopbackHost, Security security) {
@@ -70,15 +88,55 @@ public final class HttpEndpoints {
    */
   public static String startServer(
       HttpAddress address, Map<String, RequestHandler> handlersByPath, Security security) {
-    // The JDK's server takes its limits from properties. They keep clients from using up the node's
-    // descriptors.
-    System.setProperty("jdk.httpserver.maxConnections", "64");
-    System.setProperty("sun.net.httpserver.maxReqTime", "5");
-    System.setProperty("sun.net.httpserver.maxRspTime", "30");
-    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    SSLContext tls = security.tls;
-    HttpServer server = bindServer(address, tls);
+    var bindAddress = new InetSocketAddress(address.host(), address.firstPort());
+    if (bindAddress.isUnresolved()) {
+      throw new StartupException("cannot resolve the host of http.listener: " + address.host());
+    }
+    boolean isLoopback = bindAddress.getAddress().isLoopbackAddress();
+    Supplier<SSLEngine> tls = security.tls;
+    if (tls == null && !isLoopback && !security.passwords.get().isEmpty()) {
+      throw new StartupException(
+          "with http.password.file, passwords would reach %s unencrypted: set http.tls.enable=true, or a loopback http.listener"
+              .formatted(address.host()));
+    }
+    // With TLS, a browser refuses a rebound name, which the certificate lacks.
+    var endpoints = new HttpEndpoints(handlersByPath, isLoopback && tls == null, security);
+    ServerBootstrap bootstrap =
+        new ServerBootstrap()
+            .group(
+                new MultiThreadIoEventLoopGroup(
+                    1, new DefaultThreadFactory("http-io", true), NioIoHandler.newFactory()))
+            .channel(NioServerSocketChannel.class)
+            // A pool would keep megabytes of direct memory for a few requests a minute.
+            .childOption(ChannelOption.ALLOCATOR, new UnpooledByteBufAllocator(false))
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    endpoints.addHandlers(channel);
+                  }
+                });
+    return (tls == null ? "http://" : "https://")
+        + new Endpoint(address.host(), bindServer(bootstrap, bindAddress.getAddress(), address));
+  }
+
+  /** Returns the bound port. */
+  private static int bindServer(ServerBootstrap bootstrap, InetAddress host, HttpAddress address) {
+    for (int port = address.firstPort(); ; port++) {
+      ChannelFuture binding = bootstrap.bind(host, port).awaitUninterruptibly();
+      if (binding.isSuccess()) {
+        return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+      }
+      if (port == address.lastPort() || !(binding.cause() instanceof BindException)) {
+        throw new StartupException(
+            "cannot bind http.listener at %s, port %d: %s"
+                .formatted(address.host(), port, binding.cause().getMessage()),
+            binding.cause());
+      }
+    }
+  }
+
+  private static ThreadPoolExecutor createExecutor(String namePrefix) {
     var executor =
         new ThreadPoolExecutor(
             THREAD_COUNT,
@@ -86,73 +144,33 @@ public final class HttpEndpoints {
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("http-", 0).factory());
+            Thread.ofPlatform().daemon().name(namePrefix, 0).factory());
     executor.allowCoreThreadTimeOut(true);
-    server.setExecutor(executor);
-    boolean isLoopback = server.getAddress().getAddress().isLoopbackAddress();
-    if (tls == null && !isLoopback && !security.passwords.get().isEmpty()) {
-      throw new StartupException(
-          "with http.password.file, passwords would reach %s unencrypted: set http.tls.enable=true, or a loopback http.listener"
-              .formatted(address.host()));
+    return executor;
+  }
+
+  private void addHandlers(Channel channel) {
+    if (security.tls != null) {
+      channel.pipeline().addLast(new SslHandler(security.tls.get()));
     }
-    // With TLS, a browser refuses a rebound name, which the certificate lacks.
-    server.createContext(
-        "/",
-        new HttpEndpoints(handlersByPath, isLoopback && tls == null, security)::handleExchange);
-    server.start();
-    return (tls == null ? "http://" : "https://")
-        + new Endpoint(address.host(), server.getAddress().getPort());
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(
+                new HttpDecoderConfig()
+                    .setMaxInitialLineLength(MAX_HEADER_BYTES)
+                    .setMaxHeaderSize(MAX_HEADER_BYTES)
+                    .setHeadersFactory(new BoundedHeaders())
+                    .setTrailersFactory(new BoundedHeaders())),
+            new HttpConnection(
+                channel,
+                connections,
+                request ->
+                    request.uri().startsWith(HEALTH_PATH_PREFIX) ? healthExecutor : otherExecutor,
+                this::createResponse));
   }
 
-  private static HttpServer bindServer(HttpAddress address, @Nullable SSLContext tls) {
-    for (int port = address.firstPort(); ; port++) {
-      try {
-        var socketAddress = new InetSocketAddress(address.host(), port);
-        return tls == null
-            ? HttpServer.create(socketAddress, 0)
-            : createTlsServer(socketAddress, tls);
-      } catch (IOException e) {
-        if (port == address.lastPort() || !(e instanceof BindException)) {
-          throw new StartupException(
-              "cannot bind http.listener at %s, port %d: %s"
-                  .formatted(address.host(), port, e.getMessage()),
-              e);
-        }
-      }
-    }
-  }
-
-  private static HttpServer createTlsServer(InetSocketAddress address, SSLContext tls)
-      throws IOException {
-    HttpsServer server = HttpsServer.create(address, 0);
-    server.setHttpsConfigurator(
-        new HttpsConfigurator(tls) {
-          @Override
-          public void configure(HttpsParameters parameters) {
-            // The engine already has the protocols and cipher suites of the ssl.* keys.
-          }
-        });
-    return server;
-  }
-
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Response response = createResponse(exchange);
-      Headers headers = exchange.getResponseHeaders();
-      headers.set("Content-Type", response.contentType());
-      headers.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
-      headers.set("X-Content-Type-Options", "nosniff");
-      headers.set("Cache-Control", "no-store");
-      if (exchange.getRequestMethod().equals("HEAD")) {
-        exchange.sendResponseHeaders(response.status(), -1);
-      } else {
-        exchange.sendResponseHeaders(response.status(), response.body().length);
-        exchange.getResponseBody().write(response.body());
-      }
-    }
-  }
-
-  /** The server has already refused a request with a malformed escape. */
+  /** {@link URI} has already refused a malformed escape. */
   private static Map<String, String> parseQuery(URI uri) {
     Map<String, String> parameters = new HashMap<>();
     for (String parameter : Objects.requireNonNullElse(uri.getRawQuery(), "").split("&", -1)) {
@@ -162,23 +180,30 @@ public final class HttpEndpoints {
     return parameters;
   }
 
-  private Response createResponse(HttpExchange exchange) {
-    String host = exchange.getRequestHeaders().getFirst("Host");
+  private Response createResponse(HttpRequest request) {
+    if (request.decoderResult().isFailure()) {
+      return Response.ofText(400, "the request is malformed, or its headers are too large");
+    }
+    URI uri;
+    try {
+      uri = new URI(request.uri());
+    } catch (URISyntaxException e) {
+      return Response.ofText(400, "the URI is malformed: " + e.getReason());
+    }
+    String host = request.headers().get("Host");
     if (requiresLoopbackHost && host != null && !LOOPBACK_HOST.matcher(host).matches()) {
       return Response.ofText(
           403, "http.listener is a loopback address: use localhost or 127.0.0.1 as the host");
     }
-    if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
+    if (!List.of("GET", "HEAD").contains(request.method().name())) {
       return Response.ofText(405, "only GET and HEAD are supported");
     }
-    String path = exchange.getRequestURI().getPath();
+    String path = Objects.requireNonNullElse(uri.getPath(), "");
     List<String> passwords = security.passwords.get();
     if (!passwords.isEmpty()
         && !path.startsWith(HEALTH_PATH_PREFIX)
-        && !HttpPasswords.matchesAny(
-            exchange.getRequestHeaders().getFirst("Authorization"), passwords)) {
+        && !HttpPasswords.matchesAny(request.headers().get("Authorization"), passwords)) {
       security.denialListener.run();
-      exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Quorumlog\"");
       return Response.ofText(401, "this path needs a password of http.password.file");
     }
     RequestHandler handler = handlersByPath.get(path);
@@ -187,7 +212,7 @@ public final class HttpEndpoints {
           404, "unknown path; this node serves " + new TreeSet<>(handlersByPath.keySet()));
     }
     try {
-      return handler.handleRequest(parseQuery(exchange.getRequestURI()));
+      return handler.handleRequest(parseQuery(uri));
     } catch (TimeoutException _) {
       return Response.ofText(503, "an event loop of this node does not respond");
     } catch (Exception e) {

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** The secrets and certificates with which a node authenticates and encrypts its connections. */
@@ -125,13 +125,13 @@ public final class NetworkSecurity {
     return credentials.httpPasswords;
   }
 
-  /** Returns a context that follows reloads, or null if the HTTP endpoints do not use TLS. */
-  public @Nullable SSLContext findHttpTls() {
+  /** Returns a factory that follows reloads, or null if the HTTP endpoints do not use TLS. */
+  public @Nullable Supplier<SSLEngine> findHttpTls() {
     if (!credentials.tlsByListenerName.containsKey(TlsContext.HTTP_LISTENER_NAME)) {
       return null;
     }
     Supplier<TlsContext> tls = getListenerTls(TlsContext.HTTP_LISTENER_NAME);
-    return new DelegatingSslContext(() -> tls.get().createServerEngine());
+    return () -> tls.get().createServerEngine();
   }
 
   /** Returns the certificates in the key store of the HTTP endpoints of a node. */
