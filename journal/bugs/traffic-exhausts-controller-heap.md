@@ -1,4 +1,4 @@
-# Open: with traffic on every topic, a change of a default can exhaust a controller's heap
+# With traffic on every topic, a change of a default could exhaust a controller's heap
 
 **Found by** a model-run test of the heap limit.
 
@@ -7,4 +7,7 @@
 
 **Cause.** By the code, `HeapAdmission` charges neither `LoadReports` nor `LoadHistory`. No heap dump was taken.
 
-**State.** No fix has been attempted, and the suite has no test of that peak. [The manual](../../docs/sizing.md) gives a large cluster's controllers 1 GiB.
+**Fix.** A topic is charged 700 bytes on a controller instead of 300. The addition is the computed size of its `TopicTraffic` and `PartitionRates`. Such a controller now admits about 55,000 topics.
+The contended run was not repeated at that limit.
+
+**Test.** `HeapAdmissionTest.reservesControllerHeapForLoadReportsAndBalancerModel` checks the admission, and not the peak.
