@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  * Answers one client's requests in order. The event loop reads them without blocking, so a stalled
  * handshake or request takes no thread. A pool's thread creates and writes each response.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 

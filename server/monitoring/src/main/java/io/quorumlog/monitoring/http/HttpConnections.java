@@ -34,6 +34,7 @@ final class HttpConnections {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed close leaves nothing to do.
   private void closeLeastRecentlyUsed() {
     Map<InetAddress, Integer> countsByHost = new HashMap<>();
     hostsByChannel.values().forEach(host -> countsByHost.merge(host, 1, Integer::sum));

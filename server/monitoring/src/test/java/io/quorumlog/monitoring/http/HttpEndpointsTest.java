@@ -3,6 +3,7 @@ package io.quorumlog.monitoring.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -85,7 +86,7 @@ class HttpEndpointsTest {
     sockets.add(socket);
     // Below the 30 s after which the server closes the other connections.
     socket.setSoTimeout(20_000);
-    socket.connect(new InetSocketAddress("127.0.0.1", port));
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     socket.getOutputStream().write(input.getBytes(StandardCharsets.UTF_8));
     return socket;
   }
