@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.quorumlog</groupId>
+      <artifactId>quorumlog-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.quorumlog</groupId>
       <artifactId>quorumlog-simulated-runtime</artifactId>
       <scope>test</scope>
     </dependency>

@@ -69,6 +69,12 @@ public final class FeatureLevels {
   /** The lowest level at which every replica stores the largest timestamp of its remote records. */
   public static final int REMOTE_SUMMARIES = 8;
 
+  /**
+   * The lowest level at which the metadata records the object store's location, and the store has
+   * rejection markers and the tokens of its owner's disks.
+   */
+  public static final int TIER_PROOFS = 9;
+
   /** The lowest level at which large batches bypass the WAL, which then refers to a segment. */
   public static final int OPEN_SEGMENTS = 7;
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The broker configuration that can change while brokers run. It is independent of registrations,
  * so it outlasts restarts. Immutable.
  *
- * @param overridesByBrokerId the non-empty overrides of each broker, of {@link #CLUSTER_DEFAULT}
- *     and of {@link #CONTROLLER_FILE}
+ * @param overridesByBrokerId the non-empty overrides of each broker, of {@link #CLUSTER_DEFAULT},
+ *     of {@link #CONTROLLER_FILE} and of {@link #STORE_LOCATION}
  */
 public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByBrokerId) {
   /** The id under which the defaults of all brokers are stored. */
@@ -24,6 +24,15 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
 
   /** The id under which the {@link TopicDefaults} of the controllers' files are stored. */
   public static final int CONTROLLER_FILE = -2;
+
+  /** The id under which the cluster's {@link #STORE_LOCATION_KEY} is stored. */
+  public static final int STORE_LOCATION = -3;
+
+  /**
+   * The override with the bucket and prefix of the object store that a broker has last reported. It
+   * is no {@link Setting}, so clients can neither read nor set it.
+   */
+  public static final String STORE_LOCATION_KEY = "internal.remote.location";
 
   public static final Setting<Long> LEADER_THROTTLED_RATE =
       defineRate(

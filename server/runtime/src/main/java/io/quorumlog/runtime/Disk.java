@@ -43,6 +43,14 @@ public interface Disk extends DeviceHandle {
 
   boolean containsFile(String name) throws IOException;
 
+  /**
+   * Returns a value that stays equal for the file's lifetime, also across reboots, and differs for
+   * a copy of the file. It is empty if the file system has none.
+   */
+  default String getFileIdentity(String name) throws IOException {
+    return "";
+  }
+
   /** Returns the names of the regular files, sorted. */
   List<String> listFiles() throws IOException;
 

@@ -25,8 +25,9 @@ public record NodeIdentity(Role role, int nodeId, UUID directoryId) {
     BROKER
   }
 
+  private static final String FILE_NAME = "identity";
   private static final VersionedFile<NodeIdentity> FILE =
-      new VersionedFile<>("identity", 1, WireCodec.forType(NodeIdentity.class));
+      new VersionedFile<>(FILE_NAME, 1, WireCodec.forType(NodeIdentity.class));
 
   /**
    * Reads the identity of {@code disk}, or stores a new one if it has none.
@@ -43,10 +44,7 @@ public record NodeIdentity(Role role, int nodeId, UUID directoryId) {
         FILE.write(disk, identity);
       }
     } catch (IOException | MalformedMessageException e) {
-      throw new StartupException(
-          "cannot load the identity of data directory %s: %s"
-              .formatted(disk.getPath(), e.getMessage()),
-          e);
+      throw createLoadFailure(disk, e);
     }
     if (identity.role != role || identity.nodeId != nodeId) {
       throw new StartupException(
@@ -59,5 +57,27 @@ public record NodeIdentity(Role role, int nodeId, UUID directoryId) {
   /** Returns the identity of {@code disk}, or null if it has none. Blocks. */
   public static @Nullable NodeIdentity readFrom(Disk disk) throws IOException {
     return FILE.read(disk);
+  }
+
+  /**
+   * Returns a value that differs between a data directory and every copy of its files. Blocks.
+   *
+   * @throws StartupException if the identity of {@code disk} is unreadable
+   */
+  public static String readFileIdentity(Disk disk) {
+    try {
+      return FILE.read(disk) instanceof NodeIdentity identity
+          ? identity.directoryId + "_" + disk.getFileIdentity(FILE_NAME)
+          : "";
+    } catch (IOException | MalformedMessageException e) {
+      throw createLoadFailure(disk, e);
+    }
+  }
+
+  private static StartupException createLoadFailure(Disk disk, Exception cause) {
+    return new StartupException(
+        "cannot load the identity of data directory %s: %s"
+            .formatted(disk.getPath(), cause.getMessage()),
+        cause);
   }
 }

@@ -152,7 +152,7 @@ final class DeletedTopicCollector {
         /* groupsDirectories= */ false,
         token,
         page -> {
-          if (page == null || !ownership.requestOwnership()) {
+          if (page == null || !ownership.mayDelete()) {
             onComplete.accept(false);
             return;
           }
@@ -172,6 +172,10 @@ final class DeletedTopicCollector {
       String prefix, List<String> names, Runnable onSuccess, Runnable onFailure) {
     if (names.isEmpty()) {
       onSuccess.run();
+      return;
+    }
+    if (!ownership.mayDelete()) {
+      onFailure.run();
       return;
     }
     int count = Math.min(names.size(), MAX_RUNNING_DELETION_COUNT);

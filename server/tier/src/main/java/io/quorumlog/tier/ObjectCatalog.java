@@ -31,6 +31,12 @@ final class ObjectCatalog {
   private static final Comparator<RemoteObject> BY_START_OFFSET =
       Comparator.comparingLong(RemoteObject::startOffset);
 
+  private static final Comparator<RemoteObject> LATEST_FIRST =
+      Comparator.comparingInt(RemoteObject::uploaderEpoch)
+          .thenComparingLong(RemoteObject::tombstoneHorizon)
+          .thenComparingLong(RemoteObject::endOffset)
+          .reversed();
+
   private final ReadableLog log;
   private final int leaderEpoch;
 
@@ -41,7 +47,16 @@ final class ObjectCatalog {
   private final List<RemoteObject> futureObjects = new ArrayList<>();
 
   private final List<DeletionMarker> markers = new ArrayList<>();
+  private final List<RejectionMarker> rejections = new ArrayList<>();
+
+  /** How often each object was found damaged. */
   private final Map<RemoteObject, Integer> failureCounts = new HashMap<>();
+
+  /** How often a read of each object has failed otherwise, which may have been an outage. */
+  private final Map<RemoteObject, Integer> readErrorCounts = new HashMap<>();
+
+  /** The objects that a comparison has found to differ from the log. */
+  private final Set<RemoteObject> differentObjects = new HashSet<>();
 
   /** In offset order. Offsets between two spans have no object. */
   private final List<Span> spans = new ArrayList<>();
@@ -66,11 +81,16 @@ final class ObjectCatalog {
     objects.clear();
     futureObjects.clear();
     markers.clear();
+    rejections.clear();
     divergedObjectCount = 0;
     for (String name : names) {
       DeletionMarker marker = DeletionMarker.parseName(name);
       if (marker != null) {
         markers.add(marker);
+      }
+      RejectionMarker rejection = RejectionMarker.parseName(name);
+      if (rejection != null) {
+        rejections.add(rejection);
       }
       RemoteObject object = RemoteObject.parseName(name);
       if (object == null) {
@@ -85,7 +105,11 @@ final class ObjectCatalog {
       }
     }
     objects.sort(BY_START_OFFSET);
-    failureCounts.keySet().retainAll(new HashSet<>(objects));
+    Set<RemoteObject> listedObjects = new HashSet<>(objects);
+    failureCounts.keySet().retainAll(listedObjects);
+    readErrorCounts.keySet().retainAll(listedObjects);
+    listedObjects.addAll(futureObjects);
+    differentObjects.retainAll(listedObjects);
     selectSpans();
   }
 
@@ -96,7 +120,10 @@ final class ObjectCatalog {
     if (!isRepeated) {
       objects.add(object);
     }
-    if (isLast && !spans.isEmpty() && spans.getLast().endOffset() == object.startOffset()) {
+    if (isLast
+        && !isRepeated
+        && !spans.isEmpty()
+        && spans.getLast().endOffset() == object.startOffset()) {
       spans.add(new Span(object.startOffset(), object.endOffset(), object));
     } else {
       objects.sort(BY_START_OFFSET);
@@ -108,6 +135,42 @@ final class ObjectCatalog {
   void recordDamage(RemoteObject object) {
     failureCounts.merge(object, 1, Integer::sum);
     selectSpans();
+  }
+
+  boolean isDamaged(RemoteObject object) {
+    return failureCounts.containsKey(object);
+  }
+
+  /** Lets the next read try another object with the same offsets, if there is one. */
+  void recordReadError(RemoteObject object) {
+    readErrorCounts.merge(object, 1, Integer::sum);
+    selectSpans();
+  }
+
+  /** Has the local batches of {@code object} uploaded again. */
+  void recordDifference(RemoteObject object) {
+    differentObjects.add(object);
+    selectSpans();
+  }
+
+  boolean isDifferent(RemoteObject object) {
+    return differentObjects.contains(object);
+  }
+
+  void addRejection(RejectionMarker rejection) {
+    rejections.add(rejection);
+    selectSpans();
+  }
+
+  /** Returns the offset from which on {@code object} is rejected, or else its end offset. */
+  long getServedEndOffset(RemoteObject object) {
+    long endOffset = object.endOffset();
+    for (RejectionMarker rejection : rejections) {
+      if (rejection.object().equals(object)) {
+        endOffset = Math.min(endOffset, rejection.fromOffset());
+      }
+    }
+    return endOffset;
   }
 
   /** Forgets the damage of an object from which a read has succeeded since. */
@@ -143,21 +206,39 @@ final class ObjectCatalog {
     return spans.subList(fromIndex, toIndex);
   }
 
-  /** Returns null unless there are records below {@code endOffset}, and objects have them all. */
+  /**
+   * Returns null unless there are records below {@code endOffset}, and objects have all of them
+   * that the log's summary does not cover.
+   */
   @Nullable RemoteSummary summarizeRecordsBefore(long endOffset) {
-    long earliestOffset = log.getEarliestOffset();
+    RemoteSummary summary = summarizeRecords(log.getEarliestOffset(), endOffset);
+    RemoteSummary previous = log.getRemoteSummary();
+    if (summary != null || previous == null || previous.startOffset() > log.getEarliestOffset()) {
+      return summary;
+    }
+    RemoteSummary rest = summarizeRecords(previous.endOffset(), endOffset);
+    return rest == null
+        ? null
+        : new RemoteSummary(
+            log.getEarliestOffset(),
+            endOffset,
+            Math.max(previous.maxTimestampMillis(), rest.maxTimestampMillis()),
+            rest.isLastBatchDated());
+  }
+
+  private @Nullable RemoteSummary summarizeRecords(long startOffset, long endOffset) {
     List<Span> included =
-        listAdjacentSpans(earliestOffset).stream()
+        listAdjacentSpans(startOffset).stream()
             .takeWhile(span -> span.startOffset() < endOffset)
             .toList();
-    if (earliestOffset >= endOffset
+    if (startOffset >= endOffset
         || included.isEmpty()
         || included.getLast().endOffset() < endOffset) {
       return null;
     }
     RemoteObject last = included.getLast().object();
     return new RemoteSummary(
-        earliestOffset,
+        startOffset,
         endOffset,
         included.stream().mapToLong(span -> span.object().maxTimestampMillis()).max().orElseThrow(),
         last.isLastBatchDated() && last.endOffset() == endOffset);
@@ -173,7 +254,9 @@ final class ObjectCatalog {
   /** Returns the objects above the start offset that a later leader may take for this log's. */
   Stream<RemoteObject> streamLocalCandidates() {
     return Stream.concat(objects.stream(), futureObjects.stream())
-        .filter(object -> object.endOffset() > log.getStartOffset())
+        .filter(
+            object ->
+                getServedEndOffset(object) > Math.max(object.startOffset(), log.getStartOffset()))
         .filter(
             object ->
                 object.endOffset() > log.getHighWatermark()
@@ -189,6 +272,27 @@ final class ObjectCatalog {
   /** Returns the number of remote offsets without an object. */
   long countAbsentOffsets() {
     return log.getRemoteOffsetCount() - spans.stream().mapToLong(this::countRemoteOffsets).sum();
+  }
+
+  /** Returns whether the log has remote records and the store none, as in a wrong bucket. */
+  boolean lacksAllRemoteRecords() {
+    return log.getRemoteOffsetCount() > 0 && countAbsentOffsets() == log.getRemoteOffsetCount();
+  }
+
+  /**
+   * Returns whether a marker covers {@code offset}, which the log has. A restore or an unclean
+   * election has then undone its deletion.
+   */
+  boolean hasUndoneDeletionAbove(long offset) {
+    return markers.stream().anyMatch(marker -> marker.earliestOffset() > offset);
+  }
+
+  /** Returns the markers of undone deletions that no later leader has stored. */
+  List<DeletionMarker> listUndoneDeletions() {
+    return markers.stream()
+        .filter(marker -> marker.earliestOffset() > log.getEarliestOffset())
+        .filter(marker -> marker.leaderEpoch() <= leaderEpoch)
+        .toList();
   }
 
   /** Returns the end of the last remote offsets whose objects a leader has deleted, or 0. */
@@ -218,6 +322,18 @@ final class ObjectCatalog {
         .toList();
   }
 
+  /** Returns up to {@code maxCount} rejections whose objects {@code marker} has let go. */
+  List<RejectionMarker> listDeletableRejections(DeletionMarker marker, int maxCount) {
+    return rejections.stream()
+        .filter(
+            rejection ->
+                marker.coversRecords(
+                    rejection.object().endOffset(), rejection.object().uploaderEpoch()))
+        .filter(rejection -> !objects.contains(rejection.object()))
+        .limit(maxCount)
+        .toList();
+  }
+
   boolean containsMarker(DeletionMarker marker) {
     return markers.contains(marker);
   }
@@ -237,9 +353,20 @@ final class ObjectCatalog {
   void removeObjects(List<RemoteObject> deleted) {
     objects.removeAll(deleted);
     deleted.forEach(failureCounts::remove);
+    deleted.forEach(readErrorCounts::remove);
+    deleted.forEach(differentObjects::remove);
   }
 
-  TierStatistics.Usage measureUsage(long pendingBytes, long differentObjectCount) {
+  void removeMarkers(List<DeletionMarker> deletedMarkers, List<RejectionMarker> deletedRejections) {
+    markers.removeAll(deletedMarkers);
+    rejections.removeAll(deletedRejections);
+  }
+
+  TierStatistics.Usage measureUsage(long pendingBytes) {
+    long differentObjectCount =
+        Stream.concat(differentObjects.stream(), rejections.stream().map(RejectionMarker::object))
+            .distinct()
+            .count();
     long damagedOffsetCount =
         spans.stream()
             .filter(span -> failureCounts.containsKey(span.object()))
@@ -268,10 +395,13 @@ final class ObjectCatalog {
   }
 
   /** An object from before a compaction may have a record whose tombstone is gone. */
+  boolean predatesHorizon(RemoteObject object) {
+    return object.startOffset() < tombstoneHorizon
+        && object.tombstoneHorizon() < Math.min(tombstoneHorizon, object.endOffset());
+  }
+
   private boolean canReplaceLocalBatches(RemoteObject object) {
-    return !failureCounts.containsKey(object)
-        && (object.startOffset() >= tombstoneHorizon
-            || object.tombstoneHorizon() >= Math.min(tombstoneHorizon, object.endOffset()));
+    return !isDamaged(object) && !isDifferent(object) && !predatesHorizon(object);
   }
 
   private void selectSpans() {
@@ -279,11 +409,11 @@ final class ObjectCatalog {
     spans.clear();
     var candidates =
         new PriorityQueue<>(
-            Comparator.comparingInt((RemoteObject object) -> -failureCounts.getOrDefault(object, 0))
-                .thenComparing(this::canReplaceLocalBatches)
-                .thenComparingInt(RemoteObject::uploaderEpoch)
-                .thenComparingLong(RemoteObject::endOffset)
-                .reversed());
+            Comparator.comparing(this::predatesHorizon)
+                .thenComparing(this::isDifferent)
+                .thenComparingInt(object -> failureCounts.getOrDefault(object, 0))
+                .thenComparingInt(object -> readErrorCounts.getOrDefault(object, 0))
+                .thenComparing(LATEST_FIRST));
     long offset = log.getEarliestOffset();
     for (int index = 0; index < objects.size() || !candidates.isEmpty(); ) {
       if (candidates.isEmpty()) {
@@ -293,15 +423,16 @@ final class ObjectCatalog {
         candidates.add(objects.get(index++));
       }
       RemoteObject best = candidates.element();
-      if (best.endOffset() <= offset) {
+      long bestEndOffset = getServedEndOffset(best);
+      if (bestEndOffset <= offset) {
         candidates.remove();
         continue;
       }
       // A better object may start at the start offset, where uploads resume.
       long endOffset =
           offset < log.getStartOffset()
-              ? Math.min(best.endOffset(), log.getStartOffset())
-              : best.endOffset();
+              ? Math.min(bestEndOffset, log.getStartOffset())
+              : bestEndOffset;
       spans.add(new Span(offset, endOffset, best));
       offset = endOffset;
     }

@@ -30,7 +30,7 @@ public final class ObjectStoreTier implements StorageTier {
     var cache = new ObjectCache(environment, client);
     reader = new RemoteReader(cache);
     lookupServices = new TimestampLookup.Services(loop, client.getWorker(), partitions, cache);
-    sweep = new TierSweep(environment, partitions);
+    sweep = new TierSweep(environment, partitions, ownership);
     sweep.scheduleSweep();
     collector = new DeletedTopicCollector(environment, client, ownership);
     collector.scheduleCheck();

@@ -4,7 +4,6 @@ import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.tier.ObjectCatalog.Span;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -18,16 +17,24 @@ final class PartitionTransfers {
 
   private static final int MAX_DELETION_COUNT = 8;
 
-  /** A store may report a damaged object with the same errors as an outage. */
-  private static final int MAX_VERIFICATION_FAILURE_COUNT = 4;
-
   /** In the order of their priority. */
   private enum Task {
     LIST,
-    COMPARE,
-    VERIFY,
+    CHECK,
+    REJECT,
     DELETE,
     UPLOAD
+  }
+
+  private record Deletion(
+      List<RemoteObject> objects, List<DeletionMarker> markers, List<RejectionMarker> rejections) {
+    Stream<String> streamNames() {
+      return Stream.of(
+              objects.stream().map(RemoteObject::formatName),
+              markers.stream().map(DeletionMarker::formatName),
+              rejections.stream().map(RejectionMarker::formatName))
+          .flatMap(names -> names);
+    }
   }
 
   private final TierEnvironment environment;
@@ -36,16 +43,13 @@ final class PartitionTransfers {
   private final TieredPartition partition;
   private final ReadableLog log;
   private final ObjectCatalog catalog;
-  private final ObjectComparisons comparisons;
+  private final EvictionProofs proofs;
+
+  /** By then, the requests of earlier leaders have timed out. */
+  private final long settledNanos;
 
   /** The tasks that wait for the next sweep, because they have failed or run once in each. */
   private final Set<Task> suspendedTasks = EnumSet.noneOf(Task.class);
-
-  /** The objects that have been read back since their local batches became evictable. */
-  private final Set<RemoteObject> verifiedObjects = new HashSet<>();
-
-  /** The verifications in a row that have failed, at most one in each sweep. */
-  private int verificationFailureCount;
 
   /** When a sweep first found records that no object has, or 0. */
   private long pendingSinceNanos;
@@ -61,35 +65,32 @@ final class PartitionTransfers {
     this.partition = partition;
     this.log = partition.getLog();
     this.catalog = partition.getCatalog();
-    this.comparisons = new ObjectComparisons(partition);
+    this.proofs = new EvictionProofs(environment, client, ownership, partition);
+    this.settledNanos =
+        environment.loop().getNanos()
+            + environment.settings().get(TierSettings.REQUEST_TIMEOUT).toNanos();
   }
 
   TieredPartition getPartition() {
     return partition;
   }
 
-  void handleSweep() {
+  void handleSweep(RetentionRules rules) {
     suspendedTasks.clear();
-    verifiedObjects.removeIf(object -> object.endOffset() <= log.getStartOffset());
-    comparisons.removeEvictedObjects();
     catalog.updateSpans();
+    proofs.removeObsoleteProofs(rules.listEvictableSpans());
   }
 
-  /** Returns the offset below which {@code rules} and the verifications let local batches go. */
+  /** Returns the offset below which {@code rules} and the proofs let local batches go now. */
   long findEvictionOffset(RetentionRules rules) {
-    long limitOffset = ownership.requestOwnership() ? comparisons.findEvictionLimit() : 0;
-    return rules.listEvictableSpans().stream()
-        .takeWhile(span -> span.endOffset() <= limitOffset)
-        .takeWhile(span -> verifiedObjects.contains(span.object()))
-        .mapToLong(Span::endOffset)
-        .max()
-        .orElse(0);
+    catalog.updateSpans();
+    return proofs.findProvenOffset(rules.listEvictableSpans());
   }
 
   TierStatistics.Usage measureUsage(TopicConfig config) {
     long pendingBytes = config.remote().isOffloading() ? estimatePendingBytes() : 0;
     return partition.isListed()
-        ? catalog.measureUsage(pendingBytes, comparisons.countDifferentObjects())
+        ? catalog.measureUsage(pendingBytes)
         : new TierStatistics.Usage(0, 0, 0, pendingBytes, 0);
   }
 
@@ -121,10 +122,8 @@ final class PartitionTransfers {
           && (task == Task.LIST || (partition.isListed() && ownership.requestOwnership()))
           && switch (task) {
             case LIST -> startListing(callback);
-            case COMPARE ->
-                !evictable.isEmpty()
-                    && comparisons.startComparison(evictable.getLast().endOffset(), callback);
-            case VERIFY -> startVerification(evictable, callback);
+            case CHECK -> proofs.startCheck(evictable, callback);
+            case REJECT -> proofs.startRejection(evictable, callback);
             case DELETE -> startDeletion(callback);
             case UPLOAD -> startUpload(config, callback);
           }) {
@@ -135,69 +134,38 @@ final class PartitionTransfers {
   }
 
   private boolean startListing(Consumer<Boolean> callback) {
-    boolean isDue = partition.needsListing() || comparisons.countDifferentObjects() > 0;
+    boolean isDue =
+        partition.needsListing()
+            || !partition.isListedSince(ownership.getTakeoverNanos())
+            || catalog.hasUndoneDeletionAbove(log.getEarliestOffset())
+            || proofs.hasPermanentConflict();
     if (isDue) {
       partition.requestListing(() -> callback.accept(false));
     }
     return isDue;
   }
 
-  /** Reading the object as late as possible also covers those of earlier leaders. */
-  private boolean startVerification(List<Span> evictable, Consumer<Boolean> callback) {
-    RemoteObject object =
-        evictable.stream()
-            .map(Span::object)
-            .filter(candidate -> !verifiedObjects.contains(candidate))
-            .findFirst()
-            .orElse(null);
-    if (object == null) {
-      return false;
-    }
-    client.getRange(
-        partition.getPrefix() + object.formatName(),
-        0,
-        object.getSizeBytes(),
-        bytes -> ObjectIndex.verifyObject(object, bytes),
-        _ -> {
-          verificationFailureCount = 0;
-          verifiedObjects.add(object);
-          callback.accept(true);
-        },
-        failure -> {
-          partition.handleReadFailure(object, failure);
-          recordVerificationFailure(object);
-          callback.accept(false);
-        });
-    return true;
-  }
-
-  /** Has an object uploaded again that stays unreadable. After an outage, that is one upload. */
-  private void recordVerificationFailure(RemoteObject object) {
-    if (++verificationFailureCount >= MAX_VERIFICATION_FAILURE_COUNT
-        && partition.isLeading()
-        && object.startOffset() >= log.getStartOffset()) {
-      verificationFailureCount = 0;
-      catalog.recordDamage(object);
-    }
-  }
-
   private boolean startDeletion(Consumer<Boolean> callback) {
     var marker =
         new DeletionMarker(
             partition.getReplica().getCommittedEarliestOffset(), partition.getLeaderEpoch());
-    List<RemoteObject> objects = catalog.listDeletableObjects(marker, MAX_DELETION_COUNT);
-    if (objects.isEmpty()) {
+    var deletion =
+        new Deletion(
+            catalog.listDeletableObjects(marker, MAX_DELETION_COUNT),
+            listRevocableMarkers(marker),
+            catalog.listDeletableRejections(marker, MAX_DELETION_COUNT));
+    if (!ownership.mayDelete() || deletion.streamNames().findAny().isEmpty()) {
       return false;
     }
     if (catalog.containsMarker(marker)) {
-      deleteObjects(marker, objects, callback);
+      deleteObjects(marker, deletion, callback);
     } else {
       client.putObject(
           partition.getPrefix() + marker.formatName(),
           List.of(),
           isStored -> {
-            if (isStored) {
-              deleteObjects(marker, objects, callback);
+            if (isStored && ownership.mayDelete()) {
+              deleteObjects(marker, deletion, callback);
             } else {
               callback.accept(false);
             }
@@ -206,18 +174,33 @@ final class PartitionTransfers {
     return true;
   }
 
+  /**
+   * The marker of an undone deletion would explain a later loss of the restored records. It goes
+   * once the log has adopted all that its leader has deleted, which {@code marker} then states.
+   */
+  private List<DeletionMarker> listRevocableMarkers(DeletionMarker marker) {
+    List<DeletionMarker> undone = catalog.listUndoneDeletions();
+    return !undone.isEmpty()
+            && partition.isListedSince(Math.max(settledNanos, ownership.getTakeoverNanos()))
+            && marker.earliestOffset() == log.getEarliestOffset()
+            && catalog.findDeletedOffset() == 0
+        ? undone
+        : List.of();
+  }
+
   private void deleteObjects(
-      DeletionMarker storedMarker, List<RemoteObject> objects, Consumer<Boolean> callback) {
+      DeletionMarker storedMarker, Deletion deletion, Consumer<Boolean> callback) {
     client.deleteObjects(
         partition.getPrefix(),
         Stream.concat(
-                objects.stream().map(RemoteObject::formatName),
+                deletion.streamNames(),
                 catalog.replaceMarkers(storedMarker).stream().map(DeletionMarker::formatName))
             .toList(),
         areDeleted -> {
           if (areDeleted) {
             environment.runtime().countEvent("tier.objects_deleted");
-            catalog.removeObjects(objects);
+            catalog.removeObjects(deletion.objects);
+            catalog.removeMarkers(deletion.markers, deletion.rejections);
           }
           callback.accept(areDeleted);
         });
@@ -245,12 +228,11 @@ final class PartitionTransfers {
             object -> {
               if (object != null && partition.isLeading()) {
                 environment.runtime().countEvent("tier.object_uploaded");
-                verifiedObjects.remove(object);
-                comparisons.recordUpload(object);
+                proofs.recordUpload(object);
                 catalog.addObject(object);
                 pendingSinceNanos = 0;
               }
-              callback.accept(object != null);
+              callback.accept(object != null && catalog.getUploadOffset() >= object.endOffset());
             })
         .startUpload();
     return true;

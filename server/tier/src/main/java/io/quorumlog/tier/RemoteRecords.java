@@ -31,15 +31,19 @@ public final class RemoteRecords implements LogSlice {
     this.endOffset = fromOffset;
   }
 
-  /** Adds batches of the block that has the end offset, and returns whether it took the last. */
-  boolean addBlock(ObjectIndex index, byte[] blockBytes) {
+  /**
+   * Adds batches of the block that has the end offset, up to {@code maxEndOffset}, and returns
+   * whether it took the last.
+   */
+  boolean addBlock(ObjectIndex index, byte[] blockBytes, long maxEndOffset) {
+    long limitOffset = Math.min(toOffset, maxEndOffset);
     ByteBuf block = Unpooled.wrappedBuffer(blockBytes);
     int startIndex = 0;
     while (BatchHeader.getEndOffset(block, startIndex) <= endOffset) {
       startIndex += BatchHeader.getBatchSizeBytes(block, startIndex);
     }
     int endIndex = startIndex;
-    while (endIndex < blockBytes.length && BatchHeader.getEndOffset(block, endIndex) <= toOffset) {
+    while (endIndex < blockBytes.length && BatchHeader.getEndOffset(block, endIndex) <= limitOffset) {
       int batchBytes = BatchHeader.getBatchSizeBytes(block, endIndex);
       if (sizeBytes > 0 && batchBytes > maxBytes - sizeBytes) {
         break;

@@ -17,7 +17,7 @@ final class RetentionRules {
   private final ObjectCatalog catalog;
   private final TopicConfig config;
   private final long nowMillis;
-  private final boolean isListed;
+  private final TieredPartition partition;
 
   /**
    * @param nowMillis a time that other nodes have confirmed
@@ -25,7 +25,7 @@ final class RetentionRules {
   RetentionRules(TieredPartition partition, TopicConfig config, long nowMillis) {
     this.log = partition.getLog();
     this.catalog = partition.getCatalog();
-    this.isListed = partition.isListed();
+    this.partition = partition;
     this.config = config;
     this.nowMillis = nowMillis;
   }
@@ -40,7 +40,7 @@ final class RetentionRules {
     if (!config.deletionEnabled() || log.getRemoteOffsetCount() == 0) {
       return offset;
     }
-    if (!isListed) {
+    if (!partition.isListed()) {
       return haveAllRemoteRecordsExpired() ? log.getStartOffset() : offset;
     }
     List<Span> spans = catalog.listAdjacentSpans(offset);

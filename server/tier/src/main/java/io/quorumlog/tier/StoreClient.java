@@ -91,9 +91,14 @@ final class StoreClient {
     return store.getKeyPrefix();
   }
 
+  /** Returns the bucket and the key prefix. */
+  String getLocation() {
+    return store.getBucketName() + "/" + getKeyPrefix();
+  }
+
   /** It names its own location, so the claims in a copy of the bucket have no effect. */
   String getClaimPrefix() {
-    return getClusterPrefix() + "owner/" + store.getBucketName() + "/" + getKeyPrefix();
+    return getClusterPrefix() + "owner/" + getLocation();
   }
 
   Worker getWorker() {

@@ -1,5 +1,6 @@
 package io.quorumlog.tier;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
@@ -20,11 +21,25 @@ public record TierEnvironment(
     Replicas replicas,
     LogStore store,
     TierMemory memory) {
+  private static final int PROOF_SWEEP_COUNT = 3;
+
   /** Returns whether this is the active broker with the lowest id, which does the shared work. */
   boolean isCollector() {
     return metadata.getImage().getBrokers().stream()
         .filter(broker -> broker.state() == BrokerRegistration.State.ACTIVE)
         .limit(1)
         .anyMatch(broker -> broker.brokerId() == settings.get(NodeSettings.NODE_ID));
+  }
+
+  /** Returns whether the store may have the objects of {@link FeatureLevels#TIER_PROOFS}. */
+  boolean hasTierProofs() {
+    return metadata.getImage().getFeatures().level() >= FeatureLevels.TIER_PROOFS;
+  }
+
+  /** Returns whether what the store has shown at {@code observedNanos} still counts as proof. */
+  boolean isRecent(long observedNanos) {
+    return loop.getNanos() - observedNanos
+        <= PROOF_SWEEP_COUNT * settings.get(TierSettings.TASK_INTERVAL).toNanos()
+            + TierSweep.BARRIER_TIMEOUT_NANOS;
   }
 }

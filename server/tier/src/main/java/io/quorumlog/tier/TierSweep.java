@@ -17,23 +17,29 @@ import org.jspecify.annotations.Nullable;
  * transfers, and raises their offsets. It waits for no request to the store.
  *
  * <p>As for local retention, the offsets are chosen first, and apply only if the topic has the same
- * settings after a barrier at the controller quorum.
+ * settings after a barrier at the controller quorum, and as far as their proofs still hold then.
  */
 final class TierSweep {
   static final int PARTITIONS_PER_TASK = 32;
   static final long BARRIER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Removal(
-      TieredPartition partition, TopicConfig config, long earliestOffset, long startOffset) {}
+      PartitionTransfers transfers,
+      TopicConfig config,
+      RetentionRules rules,
+      long earliestOffset,
+      long startOffset) {}
 
   private final TierEnvironment environment;
   private final EventLoop loop;
   private final LedPartitions partitions;
+  private final StoreOwnership ownership;
   private final TransferQueue queue;
   private final Queue<Removal> removals = new ArrayDeque<>();
   private TierStatistics.Usage usage = TierStatistics.Usage.NONE;
 
-  TierSweep(TierEnvironment environment, LedPartitions partitions) {
+  TierSweep(TierEnvironment environment, LedPartitions partitions, StoreOwnership ownership) {
+    this.ownership = ownership;
     this.environment = environment;
     this.loop = environment.loop();
     this.partitions = partitions;
@@ -66,8 +72,8 @@ final class TierSweep {
         return;
       }
       Replica replica = environment.replicas().getReplica(partitionId);
-      if (replica != null && replica.isLeader()) {
-        sum = sum.addUsage(visitLeader(replica, nowMillis));
+      if (replica != null) {
+        sum = sum.addUsage(visitReplica(replica, nowMillis));
       }
     }
     PartitionId lastId = partitionId;
@@ -75,22 +81,29 @@ final class TierSweep {
     loop.executeAfterFlush(() -> visitPartitions(lastId, lastSum));
   }
 
-  private TierStatistics.Usage visitLeader(Replica leader, long nowMillis) {
+  private TierStatistics.Usage visitReplica(Replica replica, long nowMillis) {
     TopicImage topic =
-        environment.metadata().getImage().getTopic(leader.getPartitionId().topicId());
-    ReadableLog log = leader.getLog();
-    if (topic == null || !mayHaveObjects(topic.getConfig(), log)) {
+        environment.metadata().getImage().getTopic(replica.getPartitionId().topicId());
+    if (topic == null || !mayHaveObjects(topic.getConfig(), replica.getLog())) {
       return TierStatistics.Usage.NONE;
     }
-    TopicConfig config = topic.getConfig();
+    // A follower needs its DiskToken in the store before it leads.
+    var _ = ownership.requestOwnership();
+    return replica.isLeader()
+        ? visitLeader(replica, topic.getConfig(), nowMillis)
+        : TierStatistics.Usage.NONE;
+  }
+
+  private TierStatistics.Usage visitLeader(Replica leader, TopicConfig config, long nowMillis) {
+    ReadableLog log = leader.getLog();
     PartitionTransfers transfers = partitions.getOrCreateTransfers(leader);
     TieredPartition partition = transfers.getPartition();
-    transfers.handleSweep();
-    queue.enqueuePartition(transfers);
     var rules = new RetentionRules(partition, config, nowMillis);
+    transfers.handleSweep(rules);
+    queue.enqueuePartition(transfers);
     var removal =
         new Removal(
-            partition, config, rules.findEarliestOffset(), transfers.findEvictionOffset(rules));
+            transfers, config, rules, rules.findEarliestOffset(), transfers.findEvictionOffset(rules));
     if (removal.earliestOffset() > log.getEarliestOffset()
         || removal.startOffset() > log.getStartOffset()) {
       removals.add(removal);
@@ -135,17 +148,24 @@ final class TierSweep {
         scheduleSweep();
         return;
       }
-      TieredPartition partition = removal.partition();
+      TieredPartition partition = removal.transfers().getPartition();
       if (partition.isLeading() && removal.config().equals(partition.findConfig())) {
-        environment
-            .runtime()
-            .countEvent(
-                removal.earliestOffset() > partition.getLog().getEarliestOffset()
-                    ? "tier.records_expired"
-                    : "tier.records_evicted");
-        partition.getReplica().expireRecordsBefore(removal.earliestOffset(), removal.startOffset());
+        applyRemoval(partition, removal);
       }
     }
     loop.executeAfterFlush(this::applyRemovals);
+  }
+
+  private void applyRemoval(TieredPartition partition, Removal removal) {
+    long startOffset =
+        Math.min(removal.startOffset(), removal.transfers().findEvictionOffset(removal.rules()));
+    long earliestOffset = Math.min(removal.earliestOffset(), removal.rules().findEarliestOffset());
+    if (earliestOffset > partition.getLog().getEarliestOffset()) {
+      environment.runtime().countEvent("tier.records_expired");
+    }
+    if (startOffset > Math.max(earliestOffset, partition.getLog().getStartOffset())) {
+      environment.runtime().countEvent("tier.records_evicted");
+    }
+    partition.getReplica().expireRecordsBefore(earliestOffset, startOffset);
   }
 }

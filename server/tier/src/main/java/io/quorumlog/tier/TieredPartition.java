@@ -33,6 +33,9 @@ final class TieredPartition {
   /** When the last successful listing ended, or 0. */
   private long listedNanos;
 
+  /** When the last successful listing was requested. */
+  private long listingStartNanos;
+
   TieredPartition(TierEnvironment environment, StoreClient client, Replica leader) {
     this.environment = environment;
     this.client = client;
@@ -81,6 +84,11 @@ final class TieredPartition {
     return listedNanos > 0;
   }
 
+  /** Returns whether the catalog has what the store had at {@code nanos}. */
+  boolean isListedSince(long nanos) {
+    return isListed() && listingStartNanos >= nanos;
+  }
+
   /** A replaced leader may have uploaded and dropped records after the last listing. */
   boolean needsListing() {
     return !isListed()
@@ -107,23 +115,34 @@ final class TieredPartition {
           .loop()
           .schedule(
               Math.max(0, nextListingNanos - environment.loop().getNanos()),
-              () -> client.listDirectory(prefix, this::handleListing));
+              this::startListing);
     }
   }
 
   void handleReadFailure(RemoteObject object, IOException failure) {
-    if (failure instanceof DamagedObjectException && isLeading()) {
+    if (!isLeading()) {
+      return;
+    }
+    if (failure instanceof DamagedObjectException) {
       environment.runtime().countEvent("tier.object_damaged");
       catalog.recordDamage(object);
       requestListing(() -> {});
+    } else if (object.startOffset() < log.getStartOffset()) {
+      catalog.recordReadError(object);
     }
   }
 
-  private void handleListing(@Nullable List<String> names) {
+  private void startListing() {
+    long startNanos = environment.loop().getNanos();
+    client.listDirectory(prefix, names -> handleListing(startNanos, names));
+  }
+
+  private void handleListing(long startNanos, @Nullable List<String> names) {
     isListing = false;
     nextListingNanos = environment.loop().getNanos() + MIN_LISTING_INTERVAL_NANOS;
     if (names != null && isLeading()) {
       listedNanos = environment.loop().getNanos();
+      listingStartNanos = startNanos;
       catalog.applyListing(
           names,
           environment

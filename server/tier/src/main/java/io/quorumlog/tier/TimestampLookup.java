@@ -1,10 +1,12 @@
 package io.quorumlog.tier;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Timer;
 import io.quorumlog.runtime.Worker;
+import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.RemoteSummary;
@@ -136,7 +138,9 @@ final class TimestampLookup {
           return;
         }
         ObjectIndex.Block block = index.findBlock(offset);
-        nextOffset = block.endOffset();
+        long scanEndOffset =
+            Math.min(block.endOffset(), partition.getCatalog().getServedEndOffset(span.object()));
+        nextOffset = scanEndOffset;
         if (scan.canMatch(block.maxTimestampMillis())) {
           byte[] bytes = services.cache().findBlock(partition, span.object(), block, retry);
           if (bytes != null) {
@@ -145,8 +149,8 @@ final class TimestampLookup {
                 .worker()
                 .computeResult(
                     () -> {
-                      scan.scanBatches(Unpooled.wrappedBuffer(bytes), offset);
-                      return block.endOffset();
+                      scan.scanBatches(sliceBatchesBefore(bytes, scanEndOffset), offset);
+                      return scanEndOffset;
                     },
                     endOffset -> scanRemoteRecords(scan, endOffset, onScanned));
           }
@@ -157,6 +161,15 @@ final class TimestampLookup {
     if (checkRunning()) {
       onScanned.run();
     }
+  }
+
+  private static ByteBuf sliceBatchesBefore(byte[] blockBytes, long endOffset) {
+    ByteBuf block = Unpooled.wrappedBuffer(blockBytes);
+    int endIndex = 0;
+    while (endIndex < blockBytes.length && BatchHeader.getEndOffset(block, endIndex) <= endOffset) {
+      endIndex += BatchHeader.getBatchSizeBytes(block, endIndex);
+    }
+    return block.writerIndex(endIndex);
   }
 
   /** Returns an upper bound. */

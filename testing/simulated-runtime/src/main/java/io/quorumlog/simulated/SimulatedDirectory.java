@@ -43,6 +43,11 @@ record SimulatedDirectory(
   }
 
   @Override
+  public String getFileIdentity(String name) {
+    return disk.getCopyName();
+  }
+
+  @Override
   public List<String> listFiles() throws IOException {
     disk.beginOperation(Operation.READ, ownerAlive);
     return contents.listFiles();

@@ -43,6 +43,7 @@ public final class SimulatedDisk {
   private final RandomGenerator random;
   private final int[] pendingFailureCounts = new int[Operation.values().length];
   private final List<Runnable> stalledActions = new ArrayList<>();
+  private String copyName = "";
   private DirectoryContents root = new DirectoryContents();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long minSyncNanos = 150_000;
@@ -175,6 +176,15 @@ public final class SimulatedDisk {
   public void restoreSnapshot(Snapshot snapshot) {
     replacementCount++;
     root = snapshot.root.copy();
+  }
+
+  /** Makes the files those of the copy {@code copyName}. The originals have the empty name. */
+  public void setCopyName(String copyName) {
+    this.copyName = copyName;
+  }
+
+  String getCopyName() {
+    return copyName;
   }
 
   /** Returns the number of wipes and rollbacks so far. */

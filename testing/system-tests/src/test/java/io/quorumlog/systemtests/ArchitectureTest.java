@@ -84,7 +84,7 @@ class ArchitectureTest {
     "controller, common runtime raft metadata controllerclient protocol",
     "replication, common runtime metadata controllerclient storage",
     "coordinator, common runtime metadata storage replication protocol",
-    "tier, common runtime metadata controllerclient storage replication",
+    "tier, common runtime metadata controllerclient storage replication protocol",
     "broker, common runtime raft metadata controllerclient storage replication protocol coordinator tier",
     "monitoring, common runtime raft metadata controllerclient storage replication protocol coordinator tier broker controller",
     "node, common runtime metadata tier broker controller monitoring",

@@ -60,6 +60,18 @@ final class BrokerConfigChanges {
     return List.of(new MetadataRecord.SetBrokerConfig(brokerId, overrides));
   }
 
+  /** Returns no records if the location stays the same, or its broker is not registered. */
+  static List<MetadataRecord> planStoreLocation(
+      ClusterImage image, AdminRequest.SetStoreLocation request) {
+    int configId = request.configId();
+    Map<String, String> overrides = new TreeMap<>(image.getBrokerConfigs().getOverrides(configId));
+    String previous = overrides.put(BrokerConfigs.STORE_LOCATION_KEY, request.location());
+    return request.location().equals(previous)
+            || (configId != BrokerConfigs.STORE_LOCATION && image.getBroker(configId) == null)
+        ? List.of()
+        : List.of(new MetadataRecord.SetBrokerConfig(configId, overrides));
+  }
+
   private static Setting<?> findSetting(String key) {
     return Stream.of(BrokerConfigs.ALL, TopicDefaults.SETTINGS, ProtocolSettings.CONNECTION_LIMITS)
         .flatMap(List::stream)

@@ -107,6 +107,8 @@ public final class TopicAdministration implements AdminOperations {
     Decision<List<TopicResult>> decision =
         switch (decoded) {
           case Synchronize _ -> new Decision<>(List.of(), List.of());
+          case AdminRequest.SetStoreLocation report ->
+              new Decision<>(BrokerConfigChanges.planStoreLocation(image, report), List.of());
           case CreateTopics creation -> createTopics(image, creation);
           case GrowTopics(List<TopicGrowth> topics, boolean validateOnly, MutationQuota quota) -> {
             var allocator = new PartitionAllocator(image, placer, limits, 0);

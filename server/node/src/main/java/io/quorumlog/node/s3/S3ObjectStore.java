@@ -145,15 +145,22 @@ public final class S3ObjectStore implements ObjectStore {
                               .prefix(fullPrefix)
                               .delimiter(groupsDirectories ? "/" : null)
                               .continuationToken(token));
+          // A server may fail after it has sent status 200. The SDK parses that as no keys.
+          boolean isTruncated = Boolean.TRUE.equals(response.isTruncated());
+          String nextToken = isTruncated ? response.nextContinuationToken() : null;
+          if (response.isTruncated() == null
+              || (isTruncated && (nextToken == null || nextToken.isEmpty()))) {
+            throw new IOException(
+                "the listing is incomplete: IsTruncated=%s, and it has no NextContinuationToken"
+                    .formatted(response.isTruncated()));
+          }
           return new Page(
               Stream.concat(
                       response.commonPrefixes().stream().map(CommonPrefix::prefix),
                       response.contents().stream().map(S3Object::key))
                   .map(key -> key.substring(fullPrefix.length()))
                   .toList(),
-              Boolean.TRUE.equals(response.isTruncated())
-                  ? response.nextContinuationToken()
-                  : null);
+              nextToken);
         },
         onSuccess,
         onFailure);

@@ -56,6 +56,14 @@ public sealed interface AdminRequest {
   record ConfigureResources(List<ResourceConfiguration> resources, boolean validateOnly)
       implements AdminRequest {}
 
+  /**
+   * Stores the object store's bucket and prefix under {@code configId}: a broker's id, or {@code
+   * BrokerConfigs.STORE_LOCATION} for the cluster.
+   */
+  @WireTag(70)
+  @Since(9)
+  record SetStoreLocation(int configId, String location) implements AdminRequest {}
+
   /** Deletes topics that the broker has seen in a current image, so an absent one is a success. */
   @WireTag(5)
   record DeleteTopics(List<UUID> topicIds, @Since(8) @Nullable MutationQuota quota)

@@ -268,7 +268,7 @@ final class UnassignedLogs {
 
   private boolean hasRecords(PartitionId partitionId) {
     PartitionLog log = store.openLog(partitionId);
-    return log.getStartOffset() < log.getEndOffset();
+    return log.getEarliestOffset() < log.getEndOffset();
   }
 
   private LogVersion getVersion(PartitionId partitionId) {

@@ -296,6 +296,11 @@ final class FollowerState implements ReceiveSession {
     } else if (log.getTombstoneHorizon() > endOffset) {
       // This leader has compacted less than the one that the log was copied from so far.
       log.inheritTombstoneHorizon(endOffset);
+    } else if (leaderHorizon > log.getTombstoneHorizon()
+        && leaderHorizon <= log.getStartOffset()
+        && log.getRemoteOffsetCount() > 0) {
+      // As a leader, this copy must avoid the objects from before that compaction.
+      log.inheritTombstoneHorizon(leaderHorizon);
     }
     return true;
   }

@@ -162,6 +162,13 @@ final class SystemDisk implements Disk {
   }
 
   /** Throws on an I/O error, which {@link Files#exists} would report as an absent file. */
+  /** The device number is left out, because a reboot can change it. */
+  @Override
+  public String getFileIdentity(String name) throws IOException {
+    Path path = directory.resolve(name);
+    return Files.getAttribute(path, "unix:ino") + "_" + Files.getAttribute(path, "creationTime");
+  }
+
   @Override
   public boolean containsFile(String name) throws IOException {
     try {

@@ -3,12 +3,15 @@ package io.quorumlog.simulation.replica;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.simulated.SimulatedObjectStore;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.Observation.StoredRecord;
 import io.quorumlog.simulation.client.RecordDecoder;
+import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.ReadableLog;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -22,7 +25,14 @@ import org.jspecify.annotations.Nullable;
 public record RemoteLog(SimulatedObjectStore store, String prefix) {
   /** The fields of an object's name. */
   public record StoredObject(
-      String key, long startOffset, long endOffset, int lastEpoch, int batchBytes) {}
+      String key, long startOffset, long endOffset, int lastEpoch, long tombstoneHorizon, int batchBytes) {}
+
+  record StoredIndex(List<StoredBlock> blocks, List<AbortedTransaction> abortedTransactions) {
+    static final WireCodec<StoredIndex> CODEC = WireCodec.forType(StoredIndex.class);
+  }
+
+  record StoredBlock(
+      long endOffset, long maxTimestampMillis, int position, int sizeBytes, int checksum) {}
 
   /** Requires a cluster with an object store. */
   public static RemoteLog open(SimulatedCluster cluster, TopicPartition partition) {
@@ -60,6 +70,7 @@ public record RemoteLog(SimulatedObjectStore store, String prefix) {
                   Long.parseLong(fields[0]),
                   Long.parseLong(fields[1]),
                   Integer.parseInt(fields[2]),
+                  Long.parseLong(fields[6]),
                   Integer.parseInt(fields[7]));
             })
         .toList();
@@ -77,7 +88,7 @@ public record RemoteLog(SimulatedObjectStore store, String prefix) {
   long findCoveredOffset(ReadableLog log) {
     long offset = log.getEarliestOffset();
     for (StoredObject object : listUsableObjects(log)) {
-      offset = object.startOffset() <= offset ? Math.max(offset, object.endOffset()) : offset;
+      offset = object.startOffset() <= offset ? Math.max(offset, findServedEndOffset(object)) : offset;
     }
     return Math.min(offset, log.getStartOffset());
   }
@@ -87,10 +98,11 @@ public record RemoteLog(SimulatedObjectStore store, String prefix) {
     ByteBuf output = Unpooled.buffer();
     long offset = log.getEarliestOffset();
     for (StoredObject object : listUsableObjects(log)) {
+      long servedEndOffset = findServedEndOffset(object);
       for (MutableRecordBatch batch : readBatches(object).batches()) {
         if (object.startOffset() <= offset
             && offset <= batch.lastOffset()
-            && offset < log.getStartOffset()) {
+            && offset < Math.min(log.getStartOffset(), servedEndOffset)) {
           ByteBuffer bytes = ByteBuffer.allocate(batch.sizeInBytes());
           batch.writeTo(bytes);
           output.writeBytes(bytes.flip());
@@ -101,7 +113,24 @@ public record RemoteLog(SimulatedObjectStore store, String prefix) {
     return offset >= log.getStartOffset() ? output : null;
   }
 
-  private List<StoredObject> listUsableObjects(ReadableLog log) {
+  /** Returns the offset from which on a marker rejects {@code object}, or else its end offset. */
+  long findServedEndOffset(StoredObject object) {
+    String markerPrefix = object.key() + ".";
+    return store.listKeys(markerPrefix).stream()
+        .mapToLong(
+            key -> Long.parseLong(key.substring(markerPrefix.length()).replace(".rejected", "")))
+        .reduce(object.endOffset(), Math::min);
+  }
+
+  List<AbortedTransaction> readAbortedTransactions(StoredObject object) {
+    byte[] bytes = Objects.requireNonNull(store.getObjects().get(object.key()));
+    return StoredIndex.CODEC
+        .decodeFromBytes(Arrays.copyOfRange(bytes, object.batchBytes(), bytes.length))
+        .abortedTransactions();
+  }
+
+  /** Returns the intact objects whose last epoch is that of {@code log}. */
+  List<StoredObject> listUsableObjects(ReadableLog log) {
     return listObjects().stream()
         .filter(
             object -> {
@@ -113,7 +142,7 @@ public record RemoteLog(SimulatedObjectStore store, String prefix) {
         .toList();
   }
 
-  private MemoryRecords readBatches(StoredObject object) {
+  MemoryRecords readBatches(StoredObject object) {
     byte[] bytes = Objects.requireNonNull(store.getObjects().get(object.key()));
     return MemoryRecords.readableRecords(ByteBuffer.wrap(bytes, 0, object.batchBytes()));
   }

@@ -19,6 +19,7 @@ import java.util.Objects;
 public record TierInvariants(SimulatedCluster cluster) {
   /** Checks {@code cluster} from now on. Its faults must stay within the fault model. */
   public static void install(SimulatedCluster cluster, SimulatedObjectStore store) {
+    EvictionInvariant.install(cluster);
     var invariants = new TierInvariants(cluster);
     store.setDeletionListener(invariants::checkReplicas);
     cluster

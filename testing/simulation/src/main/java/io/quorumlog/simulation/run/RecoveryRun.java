@@ -12,6 +12,7 @@ import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.ProducerBatch;
 import io.quorumlog.simulation.client.SimulatedClient;
+import io.quorumlog.simulation.replica.EvictionInvariant;
 import io.quorumlog.simulation.replica.RemoteLog;
 import io.quorumlog.simulation.replica.ReplicaReader;
 import io.quorumlog.simulation.run.workload.TieredTopics;
@@ -113,6 +114,7 @@ final class RecoveryRun {
     }
     if (tier != null) {
       ledgers.keySet().forEach(partition -> tier.offloadTopic(cluster, List.of(partition)));
+      EvictionInvariant.install(cluster);
       tier.startFaults();
     }
     REPLICA_IDS.forEach(this::saveImage);

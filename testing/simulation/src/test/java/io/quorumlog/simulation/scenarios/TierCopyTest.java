@@ -2,6 +2,8 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.simulated.SimulatedObjectStore;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.client.AdminRequests;
 import java.util.ArrayList;
@@ -35,12 +37,12 @@ class TierCopyTest {
   @ParameterizedTest
   @EnumSource
   void changesNoObjectOfRestartedOriginalWithSameAddresses(Removal removal) {
-    stopNodes();
-    Runnable restoreBackup = saveDisks();
-    startNodes();
+    tier.stopNodes();
+    Runnable restoreBackup = tier.saveDisks();
+    tier.startNodes();
     values.addAll(tier.produceRemoteValues("original", 10));
-    stopNodes();
-    Runnable restoreOriginal = saveDisks();
+    tier.stopNodes();
+    Runnable restoreOriginal = tier.saveDisks();
 
     restoreBackup.run();
     checkCopy(removal);
@@ -52,8 +54,8 @@ class TierCopyTest {
   @ParameterizedTest
   @EnumSource
   void changesNoObjectIfCopyStartsFirstAtOtherAddresses(Removal removal) {
-    stopNodes();
-    Runnable restoreOriginal = saveDisks();
+    tier.stopNodes();
+    Runnable restoreOriginal = tier.saveDisks();
 
     setControllerPort(9094);
     checkCopy(removal);
@@ -63,16 +65,99 @@ class TierCopyTest {
     checkOwner();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void changesNoObjectIfCopyStartsFirstAtSameAddresses(Removal removal) {
+    tier.stopNodes();
+    Runnable restoreOriginal = tier.saveDisks();
+
+    setCopyName("copy");
+    checkCopy(removal);
+
+    setCopyName("");
+    restoreOriginal.run();
+    checkOwner();
+  }
+
+  @Test
+  void changesNoObjectOfIdleOriginalIfCopyOfSnapshotHasNewBroker() {
+    Runnable restoreSnapshot = tier.saveDisks();
+    tier.stopNodes();
+
+    restoreSnapshot.run();
+    setCopyName("copy");
+    scenario.getDisk(5).wipe();
+    tier.startNodes();
+    tier.moveReplicas(5, 2, 1);
+    tier.stopNodes();
+    checkCopy(Removal.DELETE_RECORDS);
+  }
+
+  @Test
+  void resumesUploadsAfterRestoreOnceOperatorHasRemovedClaims() {
+    tier.stopNodes();
+    setCopyName("restored");
+    tier.startNodes();
+    scenario.runForMillis(1000);
+    assertThat(tier.getStatistics(1).foreignClaimCount()).isPositive();
+
+    tier.removeClaims();
+
+    values.addAll(tier.produceRemoteValues("restored", 10));
+    tier.stopNodes();
+    checkOwner();
+  }
+
+  @Test
+  void keepsOwnershipIfOnlyFollowerHasItsOriginalFiles() {
+    tier.stopNodes();
+    setCopyName("moved");
+    scenario.getDisk(3).setCopyName("");
+
+    checkOwner();
+  }
+
+  @Test
+  void deletesNoObjectBelowFeatureLevelOfClaims() {
+    var old = TierScenario.createAtLevel(FeatureLevels.CONTROLLER_TERMS - 1);
+    old.scenario.cluster.stopCheckingHistory();
+    old.enableTier();
+    old.produceRemoteValues("value", 10);
+    List<String> keys = old.listTopicKeys();
+
+    old.recovery.deleteRecordsBefore(10);
+    old.scenario.runForMillis(2000);
+    old.scenario.<String>callClient(
+        callback -> new AdminRequests(old.scenario.client, 4).deleteTopic("orders", callback));
+    old.scenario.runForMillis(5000);
+
+    assertThat(old.store.getObjects()).containsOnlyKeys(keys);
+  }
+
+  @Test
+  void deletesNoObjectOnceListingsOfClaimsHaveFailedForLong() {
+    List<String> keys = tier.listTopicKeys();
+    tier.store.holdRequests((operation, _) -> operation == SimulatedObjectStore.Operation.LIST);
+    scenario.runForMillis(12_000);
+
+    tier.recovery.deleteRecordsBefore(10);
+    scenario.runForMillis(5000);
+    assertThat(tier.listTopicKeys()).isEqualTo(keys);
+
+    tier.store.releaseRequests();
+    scenario.cluster.waitUntil("the objects are gone", () -> tier.remote.listObjects().isEmpty());
+  }
+
   @Test
   void changesNoObjectOfOriginalThatRanThroughSnapshot() {
-    Runnable restoreSnapshot = saveDisks();
+    Runnable restoreSnapshot = tier.saveDisks();
     // The original must be ahead by more than the entries that Raft appends before a takeover.
     for (int index = 0; index < 8; index++) {
       scenario.cluster.createPartition("later-" + index, List.of(1, 2, 3));
     }
     values.addAll(tier.produceRemoteValues("original", 10));
-    stopNodes();
-    Runnable restoreOriginal = saveDisks();
+    tier.stopNodes();
+    Runnable restoreOriginal = tier.saveDisks();
 
     restoreSnapshot.run();
     checkCopy(Removal.DELETE_TOPIC);
@@ -83,9 +168,9 @@ class TierCopyTest {
 
   @Test
   void resumesUploadsAfterMoveOnceOperatorHasRemovedClaims() {
-    stopNodes();
+    tier.stopNodes();
     setControllerPort(9094);
-    startNodes();
+    tier.startNodes();
     values.add("local");
     scenario.produceValues("local");
     scenario.runForMillis(3000);
@@ -99,10 +184,10 @@ class TierCopyTest {
 
   @Test
   void ownsCopyOfBucket() {
-    stopNodes();
+    tier.stopNodes();
     setControllerPort(9094);
     tier.store.setBucketName("copy");
-    startNodes();
+    tier.startNodes();
 
     values.addAll(tier.produceRemoteValues("copy", 10));
     assertThat(tier.readValues()).isEqualTo(values);
@@ -112,8 +197,8 @@ class TierCopyTest {
   void keepsOwnershipThroughRestartsDuringStoreOutage() {
     tier.store.holdRequests((_, _) -> true);
     for (int count = 0; count < 3; count++) {
-      stopNodes();
-      startNodes();
+      tier.stopNodes();
+      tier.startNodes();
     }
     tier.store.releaseRequests();
 
@@ -144,7 +229,7 @@ class TierCopyTest {
 
   private void checkCopy(Removal removal) {
     Set<String> keys = Set.copyOf(tier.store.getObjects().keySet());
-    startNodes();
+    tier.startNodes();
     scenario.produceValues(Scenario.createValues("copy", 10));
     scenario.runForMillis(3000);
     assertThat(tier.readValues()).hasSize(20).startsWith(values.getFirst());
@@ -160,27 +245,19 @@ class TierCopyTest {
 
     assertThat(tier.store.getObjects()).containsOnlyKeys(keys);
     assertThat(tier.getStatistics(1).foreignClaimCount()).isPositive();
-    stopNodes();
+    tier.stopNodes();
   }
 
   private void checkOwner() {
-    startNodes();
+    tier.startNodes();
     values.addAll(tier.produceRemoteValues("owner", 10));
     assertThat(tier.readValues()).isEqualTo(values);
     assertThat(tier.getStatistics(1).foreignClaimCount()).isZero();
     scenario.cluster.waitUntil("one claim remains", () -> tier.listClaims().size() == 1);
   }
 
-  /** Returns the action that restores every disk to its current contents. */
-  private Runnable saveDisks() {
-    List<ClusterNode> nodes = scenario.cluster.getNodes();
-    var snapshots = nodes.stream().map(node -> node.getMachine().getDisk().takeSnapshot()).toList();
-    return () -> {
-      for (int index = 0; index < nodes.size(); index++) {
-        nodes.get(index).getMachine().getDisk().restoreSnapshot(snapshots.get(index));
-      }
-      scenario.cluster.resetImage();
-    };
+  private void setCopyName(String copyName) {
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().getDisk().setCopyName(copyName));
   }
 
   private void setControllerPort(int port) {
@@ -194,14 +271,4 @@ class TierCopyTest {
         .forEach(node -> node.setSetting("controller.quorum.voters", voters));
   }
 
-  private void stopNodes() {
-    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
-    // Lets the requests arrive that the nodes have sent to the store.
-    scenario.runForMillis(100);
-  }
-
-  private void startNodes() {
-    scenario.startStoppedNodes();
-    scenario.waitUntilConverged();
-  }
 }

@@ -2,7 +2,6 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorumlog.coordinator.state.ProducerIdentity;
 import io.quorumlog.simulated.SimulatedObjectStore;
 import io.quorumlog.simulated.SimulatedObjectStore.Operation;
 import io.quorumlog.simulation.ClusterNode;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -215,6 +215,42 @@ class TierFaultTest {
   }
 
   @Test
+  void fallsBackToAnotherObjectIfEveryReadOfOneFails() {
+    tier.recovery.configureTopic("local.retention.ms", "3600000");
+    List<String> values = Scenario.createValues("value", 10);
+    scenario.produceValues(values);
+    scenario.runForMillis(2000);
+    // The next leader does not find the objects at first, and uploads its own.
+    Map<String, byte[]> firstObjects = Map.copyOf(store.getObjects());
+    tier.remote.listObjects().forEach(object -> store.getObjects().remove(object.key()));
+    scenario.crashAndFence(1);
+    tier.recovery.configureTopic("local.retention.ms", "0");
+    tier.waitUntilEvicted();
+    store.getObjects().putAll(firstObjects);
+
+    store.holdRequests(
+        (operation, key) -> operation == Operation.GET && !firstObjects.containsKey(key));
+    scenario.startBrokers(1);
+    tier.moveReplicas(4, 5, 1);
+
+    assertThat(tier.readValues()).isEqualTo(values);
+  }
+
+  @Test
+  void findsRecentTimeAfterOldObjectIsLost() {
+    tier.produceRemoteValues("old", 10);
+    store.getObjects().remove(tier.remote.listObjects().getFirst().key());
+    fetchRecordBytes(1, Map.of(scenario.partition, 0L));
+    tier.produceRemoteValues("later", 4);
+    tier.recovery.configureTopic("local.retention.ms", "3600000");
+    long timestampMillis =
+        Objects.requireNonNull(scenario.getLog(1).getRemoteSummary()).maxTimestampMillis();
+    scenario.produceValues("recent");
+
+    assertThat(tier.listOffset(timestampMillis + 1).getResult()).isEqualTo(14);
+  }
+
+  @Test
   void servesConsumerThatNeverWaitsWhileOthersFillCache() {
     var small =
         new TierScenario(
@@ -272,7 +308,7 @@ class TierFaultTest {
     List<String> shared = tier.produceRemoteValues("shared", 6);
     tier.recovery.crashAndForget(3);
     List<String> lost = tier.produceRemoteValues("lost", 10);
-    electBroker3Uncleanly();
+    tier.electBroker3Uncleanly();
     List<String> later = tier.produceRemoteValues("later", 20);
 
     assertThat(tier.readValues())
@@ -337,7 +373,7 @@ class TierFaultTest {
     tier.recovery.crashAndForget(3);
     tier.recovery.deleteRecordsBefore(6);
     scenario.waitForEvent("tier.objects_deleted");
-    electBroker3Uncleanly();
+    tier.electBroker3Uncleanly();
 
     scenario.cluster.waitUntil(
         "the deletion is adopted", () -> scenario.getLog(3).getEarliestOffset() == 6);
@@ -362,7 +398,8 @@ class TierFaultTest {
     scenario.cluster.waitUntil(
         "the objects are gone", () -> store.listKeys(tier.remote.prefix()).isEmpty());
     scenario.runForMillis(10_000);
-    assertThat(store.getObjects()).containsOnlyKeys(unknownKey, tier.listClaims().getFirst());
+    assertThat(tier.listTopicKeys()).containsExactly(unknownKey);
+    assertThat(tier.listClaims()).hasSize(1);
     assertThat(tier.getStatistics(1).unknownTopicCount()).isOne();
   }
 
@@ -382,38 +419,9 @@ class TierFaultTest {
     assertThat(tier.readValues()).isEqualTo(values);
   }
 
-  private void electBroker3Uncleanly() {
-    tier.recovery.configureTopic("min.insync.replicas", "1");
-    tier.recovery.losePower(1, 2);
-    scenario.startBrokers(3);
-    scenario.runForMillis(5000);
-    tier.recovery.confirmStoppedAndUnregister(1);
-    tier.recovery.confirmStoppedAndUnregister(2);
-    scenario.electUncleanLeaders();
-    assertThat(scenario.waitForLeader()).isEqualTo(3);
-  }
-
   private void writeTransaction(String transactionalId, List<String> values, boolean isCommit) {
     var requests = new TransactionRequests(scenario.client, transactionalId, true);
-    int coordinatorId = scenario.cluster.getCoordinatorId(transactionalId);
-    ProducerIdentity producer =
-        scenario
-            .<ProducerIdentity>callClient(
-                callback ->
-                    requests.initProducer(coordinatorId, ProducerIdentity.NONE, 60_000, callback))
-            .getResult();
-    for (String value : values) {
-      scenario
-          .<Long>callClient(
-              callback ->
-                  requests.produceValue(
-                      1, producer, scenario.partition, values.indexOf(value), value, callback))
-          .getResult();
-    }
-    scenario
-        .<ProducerIdentity>callClient(
-            callback -> requests.endTransaction(coordinatorId, producer, isCommit, callback))
-        .getResult();
+    tier.endTransaction(requests, tier.beginTransaction(requests, values), isCommit);
   }
 
   /** Sends one request that may wait for 500 ms, and returns the size of each topic's records. */

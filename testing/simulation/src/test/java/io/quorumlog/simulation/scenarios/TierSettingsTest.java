@@ -3,7 +3,6 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.simulation.client.AdminRequests;
 import java.util.List;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
@@ -14,12 +13,7 @@ import org.junit.jupiter.api.Test;
 class TierSettingsTest {
   @Test
   void refusesTierBelowItsFeatureLevel() {
-    var tier =
-        new TierScenario(
-            RecoveryScenario.createBuilder()
-                .setting(
-                    NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(),
-                    FeatureLevels.REMOTE_STORAGE - 1));
+    var tier = TierScenario.createAtLevel(FeatureLevels.REMOTE_STORAGE - 1);
 
     assertThat(tier.changeTopic("remote.storage.enable", "true")).isEqualTo(Errors.INVALID_CONFIG);
   }
@@ -84,7 +78,7 @@ class TierSettingsTest {
     tier.scenario.produceValues("first");
     tier.scenario.runForMillis(20_000);
 
-    assertThat(tier.store.getObjects().keySet()).isSubsetOf(tier.listClaims());
+    assertThat(tier.listTopicKeys()).isEmpty();
     assertThat(tier.getStatistics(1).partitions().pendingBytes()).isPositive();
   }
 

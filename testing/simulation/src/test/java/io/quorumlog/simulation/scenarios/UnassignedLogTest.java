@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.junit.jupiter.api.Test;
@@ -30,40 +31,7 @@ class UnassignedLogTest {
   void savesLogOfForgottenTopicAcrossRestart(int level, boolean hasEarlierMetadata)
       throws IOException {
     scenario = new Scenario(createBuilder().setting("simulated.feature.level.max", level));
-    scenario.cluster.createPartition("unrelated", List.of(2));
-    scenario.cluster.stopCheckingHistory();
-    scenario.runForMillis(1000);
-    Map<Integer, Map<String, byte[]>> filesByNodeId = new LinkedHashMap<>();
-    for (var node : scenario.cluster.getNodes()) {
-      var disk = node.getMachine().getDisk();
-      Map<String, byte[]> files = new LinkedHashMap<>();
-      disk.listPaths().stream()
-          .filter(path -> path.startsWith("metadata/"))
-          .forEach(path -> files.put(path.replace("metadata/", ""), disk.readDurableBytes(path)));
-      filesByNodeId.put(node.getId(), node.getId() != 1 || hasEarlierMetadata ? files : Map.of());
-    }
-    PartitionId partitionId = createTopicWithRecord();
-    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
-    scenario.runForMillis(60_000);
-    scenario.cluster.resetImage();
-    for (var node : scenario.cluster.getNodes()) {
-      replaceMetadata(
-          node.getMachine().getDisk().openRoot(),
-          Objects.requireNonNull(filesByNodeId.get(node.getId())));
-    }
-
-    scenario.cluster.getNodes().stream()
-        .filter(node -> node.getId() != 1)
-        .forEach(scenario::startNode);
-    scenario.runForMillis(10_000);
-    deleteTopic("unrelated");
-    scenario.startBrokers(1);
-    scenario.runForMillis(10_000);
-    scenario.crashAndFence(1);
-    scenario.startBrokers(1);
-    scenario.runForMillis(10_000);
-    assertThat(scenario.cluster.getImage().getTopic("later")).isNull();
-    assertThat(listLogs()).contains(partitionId);
+    PartitionId partitionId = assertKeepsForgottenLog(hasEarlierMetadata, this::createTopicWithRecord);
 
     scenario.runForMillis(20_000);
     assertThat(new RecoveryScenario(scenario).readDivergedValues(1)).containsExactly("only");
@@ -101,6 +69,64 @@ class UnassignedLogTest {
     replaceMetadata(scenario.getDisk(1).openRoot(), Map.of());
 
     assertDeletesLogAtStart(partitionId);
+  }
+
+  @Test
+  void keepsLogOfForgottenTopicWhoseRecordsAreAllRemote() throws IOException {
+    var tier = new TierScenario(createBuilder());
+    scenario = tier.scenario;
+
+    assertKeepsForgottenLog(
+        /* hasEarlierMetadata= */ false,
+        () -> {
+          PartitionId partitionId = createTopicWithRecord();
+          tier.recovery.configureTopic("later", "segment.ms", "300");
+          tier.recovery.configureTopic("later", "local.retention.ms", "0");
+          tier.recovery.configureTopic("later", "remote.storage.enable", "true");
+          scenario.waitForEvent("tier.records_evicted");
+          scenario.runForMillis(1000);
+          return partitionId;
+        });
+  }
+
+  /** Rolls the metadata back to before {@code topicCreator}, and returns its partition. */
+  private PartitionId assertKeepsForgottenLog(
+      boolean hasEarlierMetadata, Supplier<PartitionId> topicCreator) throws IOException {
+    scenario.cluster.createPartition("unrelated", List.of(2));
+    scenario.cluster.stopCheckingHistory();
+    scenario.runForMillis(1000);
+    Map<Integer, Map<String, byte[]>> filesByNodeId = new LinkedHashMap<>();
+    for (var node : scenario.cluster.getNodes()) {
+      var disk = node.getMachine().getDisk();
+      Map<String, byte[]> files = new LinkedHashMap<>();
+      disk.listPaths().stream()
+          .filter(path -> path.startsWith("metadata/"))
+          .forEach(path -> files.put(path.replace("metadata/", ""), disk.readDurableBytes(path)));
+      filesByNodeId.put(node.getId(), node.getId() != 1 || hasEarlierMetadata ? files : Map.of());
+    }
+    PartitionId partitionId = topicCreator.get();
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    scenario.runForMillis(60_000);
+    scenario.cluster.resetImage();
+    for (var node : scenario.cluster.getNodes()) {
+      replaceMetadata(
+          node.getMachine().getDisk().openRoot(),
+          Objects.requireNonNull(filesByNodeId.get(node.getId())));
+    }
+
+    scenario.cluster.getNodes().stream()
+        .filter(node -> node.getId() != 1)
+        .forEach(scenario::startNode);
+    scenario.runForMillis(10_000);
+    deleteTopic("unrelated");
+    scenario.startBrokers(1);
+    scenario.runForMillis(10_000);
+    scenario.crashAndFence(1);
+    scenario.startBrokers(1);
+    scenario.runForMillis(10_000);
+    assertThat(scenario.cluster.getImage().getTopic("later")).isNull();
+    assertThat(listLogs()).contains(partitionId);
+    return partitionId;
   }
 
   private static ClusterBuilder createBuilder() {

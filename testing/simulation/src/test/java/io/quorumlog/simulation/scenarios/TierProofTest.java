@@ -1,0 +1,355 @@
+package io.quorumlog.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.coordinator.state.ProducerIdentity;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.SimulatedObjectStore;
+import io.quorumlog.simulated.SimulatedObjectStore.Operation;
+import io.quorumlog.simulation.check.KeyedValue;
+import io.quorumlog.simulation.client.CommittedReader;
+import io.quorumlog.simulation.client.TransactionRequests;
+import io.quorumlog.simulation.replica.RemoteLog.StoredObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No record is evicted on evidence that time, a restore or a compaction has invalidated. */
+class TierProofTest {
+  private static final String HOUR_MILLIS = "3600000";
+
+  private TierScenario tier;
+  private Scenario scenario;
+
+  @Test
+  void readsObjectAgainThatWasNotEvictableSinceItsReadBack() {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    tier.recovery.configureTopic("local.retention.ms", HOUR_MILLIS);
+    uploadValues(List.of("value"));
+    tier.recovery.configureTopic("local.retention.ms", "0");
+    while (scenario.getEventCount("store.GET") == 0) {
+      scenario.runForMillis(1);
+    }
+    tier.recovery.configureTopic("local.retention.ms", HOUR_MILLIS);
+    scenario.runForMillis(1000);
+    assertThat(scenario.getLog(1).getStartOffset()).isZero();
+
+    damageObjects();
+    tier.recovery.configureTopic("local.retention.ms", "0");
+
+    tier.waitUntilEvicted();
+    assertThat(tier.readValues()).containsExactly("value");
+  }
+
+  @Test
+  void readsObjectAgainAfterLongWaitForControllers() {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    holdReadBackAndPauseControllers();
+    scenario.runForMillis(15_000);
+    assertThat(scenario.getLog(1).getStartOffset()).isZero();
+
+    damageObjects();
+    scenario.getControllerMachines().forEach(SimulatedMachine::resume);
+
+    tier.waitUntilEvicted();
+    assertThat(tier.readValues()).containsExactly("value");
+  }
+
+  @Test
+  void evictsNothingWhoseLossIsListedDuringBarrier() {
+    startCluster(
+        new TierScenario(
+            RecoveryScenario.createBuilder(),
+            builder -> builder.setting("remote.log.listing.interval.ms", 1)));
+    tier.enableTier();
+    holdReadBackAndPauseControllers();
+    scenario.runForMillis(50);
+
+    tier.remote.listObjects().forEach(object -> tier.store.getObjects().remove(object.key()));
+    tier.store.holdRequests((operation, _) -> operation == Operation.PUT);
+    scenario.runForMillis(1300);
+    scenario.getControllerMachines().forEach(SimulatedMachine::resume);
+    scenario.runForMillis(500);
+
+    assertThat(scenario.getLog(1).getStartOffset()).isZero();
+    tier.store.releaseRequests();
+    tier.waitUntilEvicted();
+    assertThat(tier.readValues()).containsExactly("value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsNoRestoredRecordByMarkerFromAfterBackup(boolean restoresObjects) {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    tier.recovery.configureTopic("local.retention.ms", restoresObjects ? "0" : HOUR_MILLIS);
+    List<String> values = Scenario.createValues("value", 12);
+    uploadValues(values);
+    Runnable restoreBackup = backUpNodes();
+    var savedObjects = new HashMap<>(tier.store.getObjects());
+    tier.recovery.deleteRecordsBefore(12);
+    scenario.cluster.waitUntil("the objects are gone", () -> tier.remote.listObjects().isEmpty());
+
+    tier.stopNodes();
+    if (restoresObjects) {
+      tier.store.getObjects().putAll(savedObjects);
+    }
+    restoreBackup.run();
+    tier.recovery.configureTopic("local.retention.ms", "0");
+    tier.waitUntilEvicted();
+    scenario.runForMillis(3000);
+    String absentKey = tier.remote.listObjects().getLast().key();
+    byte[] absentBytes = tier.store.getObjects().remove(absentKey);
+    tier.moveReplicas(4, 5, 1);
+    scenario.runForMillis(3000);
+    tier.store.getObjects().put(absentKey, absentBytes);
+
+    assertThat(tier.listOffset(-2).getResult()).isZero();
+    assertThat(tier.readValues()).isEqualTo(values);
+  }
+
+  @Test
+  void keepsLastValuesThatCompactionAfterBackupHasRemoved() {
+    startCluster(new TierScenario());
+    scenario.produceValues(createKeyedValues(IntStream.range(0, 12), "old"));
+    List<String> keys = readCommittedKeys();
+    Runnable restoreBackup = backUpNodes();
+    enableCompaction();
+    scenario.produceValues(createKeyedValues(IntStream.of(0, 2, 4, 6, 8, 10), "new"));
+    waitForRecordCount(12);
+    tier.recovery.configureTopic("cleanup.policy", "delete");
+    tier.enableTier();
+    tier.waitUntilEvicted();
+
+    restoreBackup.run();
+    tier.enableTier();
+    tier.waitUntilEvicted();
+
+    assertThat(readCommittedKeys()).hasSize(12).isEqualTo(keys);
+    tier.moveReplicas(4, 5, 1);
+    assertThat(readCommittedKeys()).isEqualTo(keys);
+  }
+
+  @Test
+  void neverServesCommitThatRestoreHasUndone() {
+    startCluster(new TierScenario());
+    List<StoredObject> undoneObjects = abortTransactionAfterRestore();
+    tier.waitUntilEvicted();
+    assertThat(readCommittedKeys()).containsExactly("later");
+
+    // Without their replacements, a new leader has only the undone objects to fall back to.
+    tier.remote.listObjects().stream()
+        .filter(object -> !undoneObjects.contains(object))
+        .forEach(object -> tier.store.getObjects().remove(object.key()));
+    tier.moveReplicas(4, 5, 1);
+    assertThat(readCommittedKeys()).isEmpty();
+
+    tier.recovery.deleteRecordsBefore(scenario.getLog(4).getEndOffset());
+    scenario.cluster.waitUntil(
+        "the markers are gone", () -> tier.listKeysWithSuffix(".rejected").isEmpty());
+  }
+
+  @Test
+  void keepsLocalRecordsOfUndoneCommitBelowFeatureLevelOfRejections() {
+    startCluster(TierScenario.createAtLevel(FeatureLevels.TIER_PROOFS - 1));
+    List<StoredObject> undoneObjects = abortTransactionAfterRestore();
+    scenario.runForMillis(5000);
+
+    assertThat(readCommittedKeys()).containsExactly("later");
+    assertThat(tier.store.getObjects().keySet()).allMatch(key -> key.matches(".*\\.(log|claim)"));
+    undoneObjects.forEach(object -> tier.store.getObjects().remove(object.key()));
+    tier.waitUntilEvicted();
+    assertThat(readCommittedKeys()).containsExactly("later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.TIER_PROOFS - 1, FeatureLevels.TIER_PROOFS})
+  void servesNoDeletedKeyFromObjectThatPredatesCompaction(int featureLevel) {
+    startCluster(TierScenario.createAtLevel(featureLevel));
+    scenario.produceValues(createKeyedValues(IntStream.range(0, 12), "value"));
+    tier.recovery.configureTopic("segment.ms", "300");
+    tier.recovery.configureTopic("remote.log.delete.on.disable", "true");
+    tier.recovery.configureTopic("remote.storage.enable", "true");
+    scenario.waitForEvent("tier.object_uploaded");
+    tier.recovery.configureTopic("remote.storage.enable", "false");
+    tier.recovery.configureTopic("delete.retention.ms", "500");
+    enableCompaction();
+    scenario.produceValues(new KeyedValue("key-0", true, "tombstone").format(), "last");
+    waitForRecordCount(12);
+    scenario.runForMillis(3000);
+    List<String> keys = readCommittedKeys();
+    tier.recovery.configureTopic("cleanup.policy", "delete");
+    tier.enableTier();
+    tier.waitUntilEvicted();
+
+    tier.moveReplicas(4, 5);
+
+    assertThat(readCommittedKeys()).isEqualTo(keys).doesNotContain("key-0");
+    assertThat(scenario.getLog(4).getTombstoneHorizon()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"records", "other"})
+  void evictsNothingToAnotherLocationOfOneBroker(String bucketName) {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    tier.produceRemoteValues("deleted", 4);
+    // No missing object shows this leader that its store is the wrong one.
+    tier.recovery.deleteRecordsBefore(4);
+
+    checkWrongStore(bucketName, new ArrayList<>());
+  }
+
+  @Test
+  void recordsNoLocationOfOneBrokerAtFirstUse() {
+    startCluster(new TierScenario());
+
+    checkWrongStore("other", new ArrayList<>());
+  }
+
+  @Test
+  void evictsNothingToEmptyStoreBelowFeatureLevelOfLocations() {
+    startCluster(TierScenario.createAtLevel(FeatureLevels.TIER_PROOFS - 1));
+    tier.enableTier();
+
+    checkWrongStore("other", new ArrayList<>(tier.produceRemoteValues("first", 4)));
+  }
+
+  @Test
+  void evictsNothingToEmptyBucketOfAllBrokers() {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    tier.produceRemoteValues("deleted", 4);
+    tier.recovery.deleteRecordsBefore(4);
+    var wrongStore = new SimulatedObjectStore(scenario.simulator);
+    wrongStore.setBucketName("other");
+    tier.stopNodes();
+    scenario.cluster.getBrokers().forEach(broker -> broker.setObjectStore(wrongStore));
+    tier.startNodes();
+
+    scenario.produceValues("local");
+    scenario.runForMillis(3000);
+
+    assertThat(wrongStore.getObjects()).isEmpty();
+  }
+
+  private void startCluster(TierScenario started) {
+    tier = started;
+    scenario = started.scenario;
+    scenario.cluster.stopCheckingHistory();
+  }
+
+  private void uploadValues(List<String> values) {
+    scenario.produceValues(values);
+    scenario.runForMillis(2000);
+    assertThat(tier.remote.readAllRecords()).hasSameSizeAs(values);
+  }
+
+  private void damageObjects() {
+    tier.remote
+        .listObjects()
+        .forEach(object -> tier.store.getObjects().put(object.key(), new byte[1]));
+  }
+
+  /** Writes one record, whose read-back ends after the controllers have been paused. */
+  private void holdReadBackAndPauseControllers() {
+    tier.store.holdRequests((operation, _) -> operation == Operation.GET);
+    scenario.produceValues("value");
+    while (tier.store.getHeldRequestCount() == 0) {
+      scenario.runForMillis(1);
+    }
+    scenario.getControllerMachines().forEach(SimulatedMachine::pause);
+    tier.store.releaseRequests();
+  }
+
+  /** Returns the action that restores the nodes in place, without their bucket. */
+  private Runnable backUpNodes() {
+    tier.stopNodes();
+    Runnable restoreDisks = tier.saveDisks();
+    tier.startNodes();
+    return () -> {
+      tier.stopNodes();
+      restoreDisks.run();
+      tier.startNodes();
+      tier.removeClaims();
+    };
+  }
+
+  private static List<String> createKeyedValues(IntStream keyIndexes, String version) {
+    return keyIndexes
+        .mapToObj(index -> new KeyedValue("key-" + index, false, version + index).format())
+        .toList();
+  }
+
+  private void enableCompaction() {
+    tier.recovery.configureTopic("segment.ms", "300");
+    tier.recovery.configureTopic("min.cleanable.dirty.ratio", "0");
+    tier.recovery.configureTopic("cleanup.policy", "compact");
+  }
+
+  private void waitForRecordCount(int expectedCount) {
+    for (int count = 0; count < 60 && readCommittedKeys().size() > expectedCount; count++) {
+      scenario.runForMillis(500);
+    }
+    assertThat(readCommittedKeys()).hasSize(expectedCount);
+  }
+
+  /** Returns the objects that were uploaded after the commit, which the restore has undone. */
+  private List<StoredObject> abortTransactionAfterRestore() {
+    tier.enableTier();
+    var requests = new TransactionRequests(scenario.client, "producer", true);
+    ProducerIdentity producer = tier.beginTransaction(requests, Scenario.createValues("open", 10));
+    Runnable restoreBackup = backUpNodes();
+    tier.endTransaction(requests, producer, /* isCommit= */ true);
+    scenario.runForMillis(500);
+    tier.waitUntilEvicted();
+    List<StoredObject> undoneObjects = tier.remote.listObjects();
+
+    restoreBackup.run();
+    tier.endTransaction(requests, producer, /* isCommit= */ false);
+    scenario.runForMillis(500);
+    scenario.produceValues("later");
+    return undoneObjects;
+  }
+
+  private List<String> readCommittedKeys() {
+    int leaderId = scenario.waitForLeader();
+    long endOffset = scenario.getLog(leaderId).getEndOffset();
+    var reader = new CommittedReader(scenario.client, scenario.partition, 1 << 20);
+    for (int count = 0; count < 20 && reader.getNextOffset() < endOffset; count++) {
+      scenario.<FetchResponseData.PartitionData>callClient(
+          callback -> reader.fetchValues(leaderId, "", callback));
+    }
+    return reader.getValues();
+  }
+
+  /** Broker 2 leads with an empty store for a while, and is then corrected. */
+  private void checkWrongStore(String bucketName, List<String> values) {
+    var wrongStore = new SimulatedObjectStore(scenario.simulator);
+    wrongStore.setBucketName(bucketName);
+    restartSecondBroker(wrongStore);
+    tier.moveReplicas(2, 1, 3);
+    tier.enableTier();
+    scenario.produceValues("second");
+    values.add("second");
+    scenario.runForMillis(3000);
+
+    restartSecondBroker(tier.store);
+    values.addAll(tier.produceRemoteValues("third", 4));
+    assertThat(tier.readValues()).isEqualTo(values);
+  }
+
+  private void restartSecondBroker(SimulatedObjectStore store) {
+    scenario.crashAndFence(2);
+    scenario.cluster.getBroker(2).setObjectStore(store);
+    tier.startNodes();
+  }
+}
