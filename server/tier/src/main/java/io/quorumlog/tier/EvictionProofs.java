@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
  *       {@link RejectionMarker}. So any choice among them gives the same answer;
  *   <li>no {@link DeletionMarker} of an undone deletion covers it.
  * </ul>
+ *
+ * <p>See {@code spec/eviction-proof.pml}.
  */
 final class EvictionProofs {
   private static final Logger LOG = LoggerFactory.getLogger(EvictionProofs.class);
@@ -128,6 +130,19 @@ final class EvictionProofs {
         getEndOffset(evictable.stream().takeWhile(span -> isReadBack(span.object())).toList());
     RemoteObject object = streamRejectableObjects(readBackOffset).findFirst().orElse(null);
     if (object == null) {
+      return false;
+    }
+    // The marker of an earlier leader may still arrive, and reject these in favor of the object.
+    List<RemoteObject> earlierObjects =
+        evictable.stream()
+            .filter(span -> span.startOffset() < object.endOffset())
+            .filter(span -> span.endOffset() > object.startOffset())
+            .map(Span::object)
+            .filter(other -> other.uploaderEpoch() <= object.uploaderEpoch())
+            .filter(other -> other.uploaderEpoch() < partition.getLeaderEpoch())
+            .toList();
+    if (!earlierObjects.isEmpty()) {
+      catalog.supersedeObjects(earlierObjects);
       return false;
     }
     var marker = new RejectionMarker(object, Math.max(object.startOffset(), log.getStartOffset()));

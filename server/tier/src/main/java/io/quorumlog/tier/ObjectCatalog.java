@@ -58,6 +58,9 @@ final class ObjectCatalog {
   /** The objects that a comparison has found to differ from the log. */
   private final Set<RemoteObject> differentObjects = new HashSet<>();
 
+  /** The objects that are too old to replace a rejected one. */
+  private final Set<RemoteObject> supersededObjects = new HashSet<>();
+
   /** In offset order. Offsets between two spans have no object. */
   private final List<Span> spans = new ArrayList<>();
 
@@ -108,6 +111,7 @@ final class ObjectCatalog {
     Set<RemoteObject> listedObjects = new HashSet<>(objects);
     failureCounts.keySet().retainAll(listedObjects);
     readErrorCounts.keySet().retainAll(listedObjects);
+    supersededObjects.retainAll(listedObjects);
     listedObjects.addAll(futureObjects);
     differentObjects.retainAll(listedObjects);
     selectSpans();
@@ -150,6 +154,12 @@ final class ObjectCatalog {
   /** Has the local batches of {@code object} uploaded again. */
   void recordDifference(RemoteObject object) {
     differentObjects.add(object);
+    selectSpans();
+  }
+
+  /** Has the local batches of {@code intactObjects} uploaded again. */
+  void supersedeObjects(List<RemoteObject> intactObjects) {
+    supersededObjects.addAll(intactObjects);
     selectSpans();
   }
 
@@ -355,6 +365,7 @@ final class ObjectCatalog {
     deleted.forEach(failureCounts::remove);
     deleted.forEach(readErrorCounts::remove);
     deleted.forEach(differentObjects::remove);
+    deleted.forEach(supersededObjects::remove);
   }
 
   void removeMarkers(List<DeletionMarker> deletedMarkers, List<RejectionMarker> deletedRejections) {
@@ -401,7 +412,7 @@ final class ObjectCatalog {
   }
 
   private boolean canReplaceLocalBatches(RemoteObject object) {
-    return !isDamaged(object) && !isDifferent(object) && !predatesHorizon(object);
+    return !isDamaged(object) && !isDifferent(object) && !predatesHorizon(object) && !supersededObjects.contains(object);
   }
 
   private void selectSpans() {
@@ -413,6 +424,7 @@ final class ObjectCatalog {
                 .thenComparing(this::isDifferent)
                 .thenComparingInt(object -> failureCounts.getOrDefault(object, 0))
                 .thenComparingInt(object -> readErrorCounts.getOrDefault(object, 0))
+                .thenComparing(supersededObjects::contains)
                 .thenComparing(LATEST_FIRST));
     long offset = log.getEarliestOffset();
     for (int index = 0; index < objects.size() || !candidates.isEmpty(); ) {

@@ -13,5 +13,7 @@
  *   <li>A leader deletes only objects of its own or an earlier epoch, below an earliest offset that
  *       the ISR has synced.
  * </ul>
+ *
+ * <p>{@code EvictionProofs} decides when the store may replace local batches.
  */
 package io.quorumlog.tier;

@@ -1,0 +1,51 @@
+# The proof before an eviction
+
+## The problem
+
+Model-run tests of 0.8.0 lost records or read wrong ones in six ways. Each time an eviction rested on evidence that had outlived what it described: a read-back, an object's name, a deletion marker, a broker's own settings or a claim.
+The options below were compared by reasoning and, where stated, by a model. Only the chosen ones were built, and nothing was timed.
+
+## Objects that differ from the log
+
+An object's aborted transactions and its compaction depend on records after its last batch. So an object can have the log's epoch and last checksum, and still belong to an undone history.
+
+| Option | Result |
+|---|---|
+| Put the offset and epoch of the deciding record into the name | The log does not know where commit markers are, and the high watermark is too strict for a lagging replica. Objects of 0.7.0 and 0.8.0 would need a comparison anyway |
+| Upload again, and let later leaders prefer the later epoch | No new format. But a leader that falls back, or that finds the replacement lost, serves the wrong object |
+| Delete the wrong object | A late deletion of a deposed leader can remove the object on which its successor has evicted |
+| Compare every object that overlaps the evicted offsets, and store a rejection marker for one that differs | Built. All remaining objects are equal, so the order of selection no longer matters for safety |
+
+A leader compares only objects that it has not uploaded itself, so the usual object still costs one read. Below feature level 9 no marker is stored, and a different object stops the eviction.
+
+**Wrong guess: that a verified replacement makes a rejection safe.** Two leaders can each reject the other's choice, if the first marker arrives late. The replacement must come from a later leader than the rejected object, or from the current one.
+`spec/eviction-proof.pml` fails without that rule.
+
+**Not covered:** a marker names no history. If a cluster is restored without its bucket, replaces an object, and is then restored to a later backup that had evicted the first object, it serves the replacement.
+A replica outside the ISR can also adopt a start offset before it has the commit marker of those records. If `recover` elects it and the transaction is aborted, the store still serves the first outcome.
+
+## Expiry
+
+A read-back and a listing of the claims count for three sweeps and the barrier's timeout, 100 s by default. One function decides that for both. An expiring read-back could be repeated for ever while something else stops the eviction, so it is made only for offsets that can then go.
+
+## The location
+
+| Option | Result |
+|---|---|
+| Evict nothing while a partition's remote records are missing | Built for the levels below 9. It misses a partition that has no remote records yet |
+| Record the first broker's location | The first broker may be the wrong one, and a restore with a copy of the bucket would need a new step |
+| Include the endpoint | Brokers may reach one store under different names |
+| Record the location of most nodes, and move it only to one that has objects of the cluster | Built. An empty object keeps the directory from ever being empty, which also exposes another server's bucket of the same name |
+
+## Copies
+
+A copy with its original's addresses that starts first has nothing in its files that differs from a restart. The inode number and creation time of a file do differ, and survive reboots on ext4 and XFS.
+[A token on each disk](storage-tier.md#who-owns-the-bucket) had been rejected, because one replaced disk would stop all uploads. Here any one broker with a stored token carries the claim to the next controller term, and the others follow that claim.
+
+| Option | Result |
+|---|---|
+| Keep the token in a local file | A new broker of the copy has none, like an upgraded broker of the original |
+| Include the machine's id or the device number | Both change when a volume moves to another host |
+| Delay deletions, so that the original can object | A copy that starts second could object in the same way, and stop the original |
+
+A block-level clone keeps its inodes. If it also has the original's addresses and starts first, no observation tells it from the original.

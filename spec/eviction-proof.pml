@@ -1,0 +1,74 @@
+// check: pass safety
+// check: pass safety -DRESTORE
+// check: fail safety -DRESTORE -DIGNORE_OTHER_OBJECTS
+// check: fail safety -DREJECT_FOR_EARLIER_OBJECT
+// check: fail safety -DREJECT_UNVERIFIED
+/*
+ * The eviction of one offset by three successive leaders, whose logs may differ there: by their
+ * compaction, or with RESTORE by the outcome of a transaction. Each uploads at most one object,
+ * possibly a corrupt one. Without RESTORE a leader keeps running after it is replaced, and its
+ * requests take effect at any later time. With it, the earlier leaders have stopped.
+ *
+ * Property: after an eviction, some intact object has no rejection marker. With RESTORE, every
+ * such object equals the log of the leader that has evicted.
+ *
+ * Implemented by EvictionProofs and RejectionMarker.
+ */
+#define LEADER_COUNT 3
+#define IS_SERVED(u) (objects[u] != 0 && objects[u] != CORRUPT && !rejected[u])
+#define IS_HARMLESS(e, u) (objects[u] == 0 || rejected[u] || objects[u] == logs[e])
+#define CORRUPT 3
+
+byte logs[LEADER_COUNT];              /* each leader's version of the offset: 1 or 2 */
+byte objects[LEADER_COUNT];           /* by uploader: 0, a version, or CORRUPT */
+bool rejected[LEADER_COUNT];
+bool pendingRejections[LEADER_COUNT];
+bool isEvicted;
+byte current;
+
+active proctype tier() {
+  byte e, u, v;
+  for (e : 0 .. LEADER_COUNT - 1) { select (v : 1 .. 2); logs[e] = v }
+  do
+  :: atomic {
+#ifdef RESTORE
+       e = current;
+#else
+       select (e : 0 .. current);
+#endif
+       select (u : 0 .. LEADER_COUNT - 1); select (v : 0 .. LEADER_COUNT - 1);
+       if
+       :: objects[e] == 0 -> objects[e] = logs[e]
+       :: objects[e] == 0 -> objects[e] = CORRUPT
+       /* Leader e rejects object u, which differs or is unreadable for now, in favor of object v. */
+       :: objects[u] != 0 && u != v && u < e && !rejected[v]
+#ifdef REJECT_UNVERIFIED
+          && objects[v] != 0
+#else
+          && objects[v] == logs[e]
+#endif
+#ifndef REJECT_FOR_EARLIER_OBJECT
+          && v > u
+#endif
+          -> pendingRejections[u] = true
+       :: pendingRejections[u] -> rejected[u] = true; pendingRejections[u] = false
+       :: objects[v] == logs[e] && !rejected[v]
+#ifndef IGNORE_OTHER_OBJECTS
+          && IS_HARMLESS(e, 0) && IS_HARMLESS(e, 1) && IS_HARMLESS(e, 2)
+#endif
+          -> isEvicted = true
+#ifdef RESTORE
+       :: current < LEADER_COUNT - 1 -> current++; isEvicted = false
+#else
+       :: current < LEADER_COUNT - 1 -> current++
+#endif
+       :: true
+       fi;
+       assert(!isEvicted || IS_SERVED(0) || IS_SERVED(1) || IS_SERVED(2));
+#ifdef RESTORE
+       for (u : 0 .. LEADER_COUNT - 1) { assert(!isEvicted || !IS_SERVED(u) || objects[u] == logs[current]) }
+#endif
+       e = 0; u = 0; v = 0
+     }
+  od
+}
