@@ -19,6 +19,20 @@
 #define IS_HARMLESS(e, u) (objects[u] == 0 || rejected[u] || objects[u] == logs[e])
 #define CORRUPT 3
 
+#if defined(REJECT_UNVERIFIED)
+#define MAY_REPLACE(e, u, v) (v > u && objects[v] != 0)
+#elif defined(REJECT_FOR_EARLIER_OBJECT)
+#define MAY_REPLACE(e, u, v) (v != u && objects[v] == logs[e])
+#else
+#define MAY_REPLACE(e, u, v) (v > u && objects[v] == logs[e])
+#endif
+
+#ifdef IGNORE_OTHER_OBJECTS
+#define ARE_ALL_HARMLESS(e) true
+#else
+#define ARE_ALL_HARMLESS(e) (IS_HARMLESS(e, 0) && IS_HARMLESS(e, 1) && IS_HARMLESS(e, 2))
+#endif
+
 byte logs[LEADER_COUNT];              /* each leader's version of the offset: 1 or 2 */
 byte objects[LEADER_COUNT];           /* by uploader: 0, a version, or CORRUPT */
 bool rejected[LEADER_COUNT];
@@ -41,22 +55,9 @@ active proctype tier() {
        :: objects[e] == 0 -> objects[e] = logs[e]
        :: objects[e] == 0 -> objects[e] = CORRUPT
        /* Leader e rejects object u, which differs or is unreadable for now, in favor of object v. */
-       :: objects[u] != 0 && u != v && u < e && !rejected[v]
-#ifdef REJECT_UNVERIFIED
-          && objects[v] != 0
-#else
-          && objects[v] == logs[e]
-#endif
-#ifndef REJECT_FOR_EARLIER_OBJECT
-          && v > u
-#endif
-          -> pendingRejections[u] = true
+       :: objects[u] != 0 && u < e && !rejected[v] && MAY_REPLACE(e, u, v) -> pendingRejections[u] = true
        :: pendingRejections[u] -> rejected[u] = true; pendingRejections[u] = false
-       :: objects[v] == logs[e] && !rejected[v]
-#ifndef IGNORE_OTHER_OBJECTS
-          && IS_HARMLESS(e, 0) && IS_HARMLESS(e, 1) && IS_HARMLESS(e, 2)
-#endif
-          -> isEvicted = true
+       :: objects[v] == logs[e] && !rejected[v] && ARE_ALL_HARMLESS(e) -> isEvicted = true
 #ifdef RESTORE
        :: current < LEADER_COUNT - 1 -> current++; isEvicted = false
 #else

@@ -62,7 +62,8 @@ class S3ListingTest {
                   "remote.log.s3.secret.access.key", "secret"));
       var result = new CompletableFuture<Object>();
       S3ObjectStore.open(
-              createInlineLoop(), Objects.requireNonNull(S3Config.parseSettings(settings, Map.of())))
+              createInlineLoop(),
+              Objects.requireNonNull(S3Config.parseSettings(settings, Map.of())))
           .listNames("owner/", true, null, result::complete, result::complete);
       return result.get(60, TimeUnit.SECONDS);
     } finally {

@@ -412,7 +412,10 @@ final class ObjectCatalog {
   }
 
   private boolean canReplaceLocalBatches(RemoteObject object) {
-    return !isDamaged(object) && !isDifferent(object) && !predatesHorizon(object) && !supersededObjects.contains(object);
+    return !isDamaged(object)
+        && !isDifferent(object)
+        && !predatesHorizon(object)
+        && !supersededObjects.contains(object);
   }
 
   private void selectSpans() {

@@ -70,7 +70,8 @@ final class RemoteReader {
     }
     ObjectIndex.Block block = index.findBlock(records.getEndOffset());
     byte[] bytes = cache.findBlock(partition, object, block, onProgress);
-    if (bytes == null || !records.addBlock(index, bytes, partition.getCatalog().getServedEndOffset(object))) {
+    if (bytes == null
+        || !records.addBlock(index, bytes, partition.getCatalog().getServedEndOffset(object))) {
       return false;
     }
     cache.releaseBlock(partition, object, block);

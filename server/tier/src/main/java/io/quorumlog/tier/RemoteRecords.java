@@ -43,7 +43,8 @@ public final class RemoteRecords implements LogSlice {
       startIndex += BatchHeader.getBatchSizeBytes(block, startIndex);
     }
     int endIndex = startIndex;
-    while (endIndex < blockBytes.length && BatchHeader.getEndOffset(block, endIndex) <= limitOffset) {
+    while (endIndex < blockBytes.length
+        && BatchHeader.getEndOffset(block, endIndex) <= limitOffset) {
       int batchBytes = BatchHeader.getBatchSizeBytes(block, endIndex);
       if (sizeBytes > 0 && batchBytes > maxBytes - sizeBytes) {
         break;

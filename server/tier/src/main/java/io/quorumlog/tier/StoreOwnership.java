@@ -231,7 +231,9 @@ final class StoreOwnership {
     }
   }
 
-  /** Returns a callback that runs {@code nextStep} after a success, and otherwise ends the check. */
+  /**
+   * Returns a callback that runs {@code nextStep} after a success, and otherwise ends the check.
+   */
   private Consumer<Boolean> continueOnSuccess(Runnable nextStep) {
     return isSuccess -> {
       if (isSuccess) {

@@ -103,7 +103,11 @@ final class TierSweep {
     queue.enqueuePartition(transfers);
     var removal =
         new Removal(
-            transfers, config, rules, rules.findEarliestOffset(), transfers.findEvictionOffset(rules));
+            transfers,
+            config,
+            rules,
+            rules.findEarliestOffset(),
+            transfers.findEvictionOffset(rules));
     if (removal.earliestOffset() > log.getEarliestOffset()
         || removal.startOffset() > log.getStartOffset()) {
       removals.add(removal);

@@ -114,8 +114,7 @@ final class TieredPartition {
       environment
           .loop()
           .schedule(
-              Math.max(0, nextListingNanos - environment.loop().getNanos()),
-              this::startListing);
+              Math.max(0, nextListingNanos - environment.loop().getNanos()), this::startListing);
     }
   }
 

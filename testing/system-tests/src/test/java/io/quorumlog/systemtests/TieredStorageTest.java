@@ -118,7 +118,9 @@ class TieredStorageTest {
       admin.deleteTopics(List.of(TOPIC)).all().get();
       Clients.waitUntil(
           "the topic's objects are deleted",
-          () -> server.listKeys().stream().allMatch(key -> key.contains("/owner/") || key.endsWith("/location")));
+          () ->
+              server.listKeys().stream()
+                  .allMatch(key -> key.contains("/owner/") || key.endsWith("/location")));
     }
   }
 

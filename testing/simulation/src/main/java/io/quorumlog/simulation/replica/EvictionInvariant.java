@@ -142,7 +142,9 @@ public final class EvictionInvariant {
         .getSimulator()
         .schedule(
             Duration.ZERO,
-            () -> checkObjects(remote, copy, Math.max(startOffset, log.getEarliestOffset()), aborted));
+            () ->
+                checkObjects(
+                    remote, copy, Math.max(startOffset, log.getEarliestOffset()), aborted));
   }
 
   private void checkObjects(

@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
 public record RemoteLog(SimulatedObjectStore store, String prefix) {
   /** The fields of an object's name. */
   public record StoredObject(
-      String key, long startOffset, long endOffset, int lastEpoch, long tombstoneHorizon, int batchBytes) {}
+      String key,
+      long startOffset,
+      long endOffset,
+      int lastEpoch,
+      long tombstoneHorizon,
+      int batchBytes) {}
 
   record StoredIndex(List<StoredBlock> blocks, List<AbortedTransaction> abortedTransactions) {
     static final WireCodec<StoredIndex> CODEC = WireCodec.forType(StoredIndex.class);
@@ -88,7 +93,8 @@ public record RemoteLog(SimulatedObjectStore store, String prefix) {
   long findCoveredOffset(ReadableLog log) {
     long offset = log.getEarliestOffset();
     for (StoredObject object : listUsableObjects(log)) {
-      offset = object.startOffset() <= offset ? Math.max(offset, findServedEndOffset(object)) : offset;
+      offset =
+          object.startOffset() <= offset ? Math.max(offset, findServedEndOffset(object)) : offset;
     }
     return Math.min(offset, log.getStartOffset());
   }

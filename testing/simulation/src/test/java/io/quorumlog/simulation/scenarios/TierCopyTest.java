@@ -270,5 +270,4 @@ class TierCopyTest {
         .getNodes()
         .forEach(node -> node.setSetting("controller.quorum.voters", voters));
   }
-
 }

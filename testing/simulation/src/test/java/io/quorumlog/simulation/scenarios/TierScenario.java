@@ -46,12 +46,14 @@ final class TierScenario {
     store = new SimulatedObjectStore(simulator);
     scenario =
         new Scenario(
-            overrides.apply(builder
-                .objectStore(store)
-                .setting("log.retention.check.interval.ms", 200)
-                .setting("remote.log.manager.task.interval.ms", 200)
-                .setting("remote.log.listing.interval.ms", 5000)
-                .setting("remote.log.request.timeout.ms", 1000))
+            overrides
+                .apply(
+                    builder
+                        .objectStore(store)
+                        .setting("log.retention.check.interval.ms", 200)
+                        .setting("remote.log.manager.task.interval.ms", 200)
+                        .setting("remote.log.listing.interval.ms", 5000)
+                        .setting("remote.log.request.timeout.ms", 1000))
                 .build(simulator));
     recovery = new RecoveryScenario(scenario);
     remote = RemoteLog.open(scenario.cluster, scenario.partition);
@@ -198,7 +200,12 @@ final class TierScenario {
           .<Long>callClient(
               callback ->
                   requests.produceValue(
-                      leaderId, producer, scenario.partition, values.indexOf(value), value, callback))
+                      leaderId,
+                      producer,
+                      scenario.partition,
+                      values.indexOf(value),
+                      value,
+                      callback))
           .getResult();
     }
     return producer;

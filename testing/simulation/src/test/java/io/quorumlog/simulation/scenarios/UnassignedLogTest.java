@@ -31,7 +31,8 @@ class UnassignedLogTest {
   void savesLogOfForgottenTopicAcrossRestart(int level, boolean hasEarlierMetadata)
       throws IOException {
     scenario = new Scenario(createBuilder().setting("simulated.feature.level.max", level));
-    PartitionId partitionId = assertKeepsForgottenLog(hasEarlierMetadata, this::createTopicWithRecord);
+    PartitionId partitionId =
+        assertKeepsForgottenLog(hasEarlierMetadata, this::createTopicWithRecord);
 
     scenario.runForMillis(20_000);
     assertThat(new RecoveryScenario(scenario).readDivergedValues(1)).containsExactly("only");
