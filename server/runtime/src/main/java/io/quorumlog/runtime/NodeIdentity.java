@@ -66,9 +66,8 @@ public record NodeIdentity(Role role, int nodeId, UUID directoryId) {
    */
   public static String readFileIdentity(Disk disk) {
     try {
-      return FILE.read(disk) instanceof NodeIdentity identity
-          ? identity.directoryId + "_" + disk.getFileIdentity(FILE_NAME)
-          : "";
+      NodeIdentity identity = FILE.read(disk);
+      return identity == null ? "" : identity.directoryId + "_" + disk.getFileIdentity(FILE_NAME);
     } catch (IOException | MalformedMessageException e) {
       throw createLoadFailure(disk, e);
     }

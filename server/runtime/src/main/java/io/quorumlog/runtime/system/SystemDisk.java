@@ -161,7 +161,6 @@ final class SystemDisk implements Disk {
         Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 
-  /** Throws on an I/O error, which {@link Files#exists} would report as an absent file. */
   /** The device number is left out, because a reboot can change it. */
   @Override
   public String getFileIdentity(String name) throws IOException {
@@ -169,6 +168,7 @@ final class SystemDisk implements Disk {
     return Files.getAttribute(path, "unix:ino") + "_" + Files.getAttribute(path, "creationTime");
   }
 
+  /** Throws on an I/O error, which {@link Files#exists} would report as an absent file. */
   @Override
   public boolean containsFile(String name) throws IOException {
     try {
