@@ -54,6 +54,7 @@ final class ClientConnection implements ConnectionHandler {
   private final ClientRelease release;
   private final ClientMemory.Account memoryAccount;
   private final RequestOrder order = new RequestOrder();
+  private final SentResponses sentResponses = new SentResponses();
 
   /** The requests whose responses have not been passed to the transport, in arrival order. */
   private final ArrayDeque<ClientRequest> inFlightRequests = new ArrayDeque<>(4);
@@ -243,6 +244,7 @@ final class ClientConnection implements ConnectionHandler {
     handlePendingClose();
     memoryAccount.releaseRequest();
     List.copyOf(inFlightRequests).forEach(ClientRequest::handleDisconnect);
+    bufferedBytes = 0;
     scheduleWaitingRequests();
   }
 
@@ -275,6 +277,7 @@ final class ClientConnection implements ConnectionHandler {
             + order.getWaitingBytes()
             + bufferedBytes
             + sharedFrameBytes
+            + sentResponses.countRetainedBytes()
             + transport.getUnsentBytes()
             + transport.getUndeliveredBytes()
         : 0;
@@ -381,7 +384,11 @@ final class ClientConnection implements ConnectionHandler {
         bufferedBytes -= response.heapBytes();
         oldest.bufferedResponse = null;
         response.sender().accept(transport);
-        sharedFrameBytes = transport.isWritable() ? 0 : response.heapBytes();
+        if (response.buffers().isEmpty()) {
+          sharedFrameBytes = transport.isWritable() ? 0 : response.heapBytes();
+        } else {
+          sentResponses.addResponse(response.buffers().getLast(), response.heapBytes());
+        }
       }
       inFlightRequestBytes -= inFlightRequests.removeFirst().heapBytes;
       server.getAdmission().releaseRequest(oldest);
@@ -454,7 +461,6 @@ final class ClientConnection implements ConnectionHandler {
       open = false;
       inFlightRequests.forEach(ClientRequest::handleDisconnect);
       inFlightRequests.forEach(server.getAdmission()::releaseRequest);
-      inFlightRequests.forEach(ClientRequest::discardResponse);
       inFlightRequests.clear();
       order.discardFrames();
       cancelOffsetCommitTimer();

@@ -203,7 +203,7 @@ final class ClientRequest implements RequestContext {
     }
   }
 
-  void discardResponse() {
+  private void discardResponse() {
     if (bufferedResponse != null) {
       bufferedResponse.discard();
       bufferedResponse = null;
@@ -367,7 +367,7 @@ final class ClientRequest implements RequestContext {
 
   /** Drops the buffered response, because a handler may keep this object for long. */
   void handleDisconnect() {
-    bufferedResponse = null;
+    discardResponse();
     Runnable listener = disconnectListener;
     disconnectListener = null;
     if (!completed && listener != null) {

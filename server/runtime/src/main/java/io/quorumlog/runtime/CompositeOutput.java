@@ -42,14 +42,22 @@ public final class CompositeOutput {
     return fields.writerIndex() + sharedBytes;
   }
 
-  /** Returns whether {@link #addRange} would keep a reference to {@code length} bytes. */
+  /** Returns whether {@link #addRange} would keep a reference to a buffer of {@code length}. */
   public boolean wouldShare(int length) {
     return allowsSharing && length >= MIN_SHARED_BYTES;
   }
 
-  /** Appends a range of {@code source}, whose bytes must never change. It may be retained. */
+  /** Returns how many of {@code length} bytes of {@code source} a sharing output does not copy. */
+  public static int countSharedBytes(ByteBuf source, int length) {
+    return length >= MIN_SHARED_BYTES && BufferSizes.fillsHalf(source, length) ? length : 0;
+  }
+
+  /**
+   * Appends a range of {@code source}, whose bytes must never change. It is retained only if it
+   * fills half of {@code source}, so the output retains at most twice its size.
+   */
   public void addRange(ByteBuf source, int index, int length) {
-    if (wouldShare(length)) {
+    if (allowsSharing && countSharedBytes(source, length) > 0) {
       sharedBytes += length;
       sharedRanges.add(new SharedRange(fields.writerIndex(), source.retainedSlice(index, length)));
       sharedCapacityBytes += source.capacity();
@@ -68,7 +76,7 @@ public final class CompositeOutput {
     sharedRanges.forEach(range -> range.bytes().release());
   }
 
-  /** Ends the output. The caller must release each part. */
+  /** Ends the output. The caller must release each part. The last one has {@link #getBuffer}. */
   public List<ByteBuf> takeParts() {
     List<ByteBuf> parts = new ArrayList<>(2 * sharedRanges.size() + 1);
     for (SharedRange range : sharedRanges) {

@@ -16,9 +16,14 @@ public interface LogSlice {
   /** Appends a copy of the batches to {@code output}. */
   void writeTo(ByteBuf output);
 
-  /** Returns about how many bytes {@link #shareWith} takes from the WAL's cache without a copy. */
+  /** Returns about how many bytes {@link #shareWith} takes from a cache without a copy. */
   default int estimateSharedCacheBytes() {
     return 0;
+  }
+
+  /** Returns the memory that this slice keeps allocated until {@link #release}. */
+  default int getRetainedBytes() {
+    return getSizeBytes();
   }
 
   /** Appends the batches to {@code output}, by reference if they are in an immutable buffer. */

@@ -143,11 +143,19 @@ public interface ReadableLog {
 
   /**
    * Reads committed batches for a consumer, from memory or like {@link #readFromDisk}. The slice
-   * can be sent without a copy, and must be released once.
+   * can be sent without a copy, and must be released once. It retains at most the capacity of a
+   * buffer for {@code maxBytes}, so a larger first batch results in an {@link OversizedBatch}. So
+   * may one that exceeds the limit of a running read of the same offset.
    */
   default void readShared(
       long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
-    readFromDisk(fromOffset, toOffset, maxBytes, callback);
+    readFromDisk(
+        fromOffset,
+        toOffset,
+        maxBytes,
+        slice ->
+            callback.accept(
+                slice == null ? null : OversizedBatch.applyLimit(slice, fromOffset, maxBytes)));
   }
 
   /** Announces a {@link #readShared} of a committed offset, which may start now at low priority. */

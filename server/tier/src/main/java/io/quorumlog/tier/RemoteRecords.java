@@ -88,6 +88,13 @@ public final class RemoteRecords implements LogSlice {
   }
 
   @Override
+  public int estimateSharedCacheBytes() {
+    return parts.stream()
+        .mapToInt(part -> CompositeOutput.countSharedBytes(part.block(), part.sizeBytes()))
+        .sum();
+  }
+
+  @Override
   public void shareWith(CompositeOutput output) {
     parts.forEach(part -> output.addRange(part.block(), part.startIndex(), part.sizeBytes()));
   }

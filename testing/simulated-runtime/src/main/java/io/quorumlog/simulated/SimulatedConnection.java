@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedConnection implements Connection {
   private static final byte POISON = (byte) 0xDB;
 
+  private record RetainedFrame(long endPosition, List<ByteBuf> parts) {}
+
+  private final ArrayDeque<RetainedFrame> retainedFrames = new ArrayDeque<>(0);
   private final Simulator simulator;
   private final SimulatedMachine machine;
   private final String remoteHost;
@@ -46,6 +49,8 @@ final class SimulatedConnection implements Connection {
 
   /** Bytes sent from this end that the peer's handler has not consumed. */
   private long unconsumedBytes;
+
+  private long consumedBytes;
 
   private SimulatedConnection(Simulator simulator, SimulatedMachine machine, String remoteHost) {
     this.simulator = simulator;
@@ -95,6 +100,21 @@ final class SimulatedConnection implements Connection {
   @Override
   public void sendSharedFrame(List<byte[]> parts) {
     transmitFrame(output -> parts.forEach(output::writeBytes), /* isCopied= */ !isWritable());
+  }
+
+  /** Keeps {@code parts} until the peer has consumed the frame, as a socket does that is full. */
+  @Override
+  public void sendSharedBuffers(List<ByteBuf> parts) {
+    sendFrame(output -> parts.forEach(output::writeBytes));
+    retainedFrames.add(new RetainedFrame(consumedBytes + unconsumedBytes, parts));
+    releaseFrames();
+  }
+
+  private void releaseFrames() {
+    while (!retainedFrames.isEmpty()
+        && (!open || retainedFrames.element().endPosition() <= consumedBytes)) {
+      retainedFrames.remove().parts().forEach(ByteBuf::release);
+    }
   }
 
   private void transmitFrame(Consumer<ByteBuf> encoder, boolean isCopied) {
@@ -229,6 +249,7 @@ final class SimulatedConnection implements Connection {
   private void release() {
     open = false;
     received.clear();
+    releaseFrames();
     if (loop != null) {
       loop.process.connections.remove(this);
     }
@@ -312,6 +333,8 @@ final class SimulatedConnection implements Connection {
 
   private void recordConsumption(int sizeBytes) {
     unconsumedBytes -= sizeBytes;
+    consumedBytes += sizeBytes;
+    releaseFrames();
     if (open && !writable && isBelowLowWatermark()) {
       queueInputAndWake();
     }

@@ -1,5 +1,6 @@
 package io.quorumlog.simulated;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.runtime.Connection;
@@ -77,6 +78,11 @@ public final class SimulatedEventLoop implements EventLoop, Network {
   @Override
   public Network getNetwork() {
     return this;
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return process.allocator;
   }
 
   @Override

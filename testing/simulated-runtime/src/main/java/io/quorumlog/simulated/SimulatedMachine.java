@@ -74,7 +74,7 @@ public final class SimulatedMachine {
     return clock;
   }
 
-  MemoryBudget getMemoryBudget() {
+  public MemoryBudget getMemoryBudget() {
     return memoryBudget;
   }
 
@@ -94,6 +94,11 @@ public final class SimulatedMachine {
   /** Returns the size of all sent frames that a real connection would have buffered whole. */
   public long getCopiedFrameBytes() {
     return copiedFrameBytes;
+  }
+
+  /** Returns the capacity of the buffers that the process has allocated and not released. */
+  public long getLiveBufferBytes() {
+    return process == null ? 0 : process.allocator.getLiveBytes();
   }
 
   /** Returns how often the processes of this machine have counted {@code eventName}. */

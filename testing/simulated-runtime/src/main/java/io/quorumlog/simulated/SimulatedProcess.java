@@ -35,6 +35,7 @@ public final class SimulatedProcess implements NodeRuntime {
   final Map<Integer, Binding> clientPorts = new HashMap<>();
   final Map<String, SimulatedEventLoop> eventLoops = new HashMap<>();
   final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  final SimulatedAllocator allocator = new SimulatedAllocator();
   private final SplittableRandom random;
   private final List<Runnable> suspendedActions = new ArrayList<>();
   private boolean alive = true;

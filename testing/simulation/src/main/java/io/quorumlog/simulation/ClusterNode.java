@@ -88,6 +88,10 @@ public final class ClusterNode {
     setSetting(NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(), Integer.toString(maxLevel));
   }
 
+  Settings getSettings() {
+    return settings;
+  }
+
   /** Changes a key for the next process. */
   public void setSetting(String key, String value) {
     settings = settings.withValue(key, value);

@@ -67,6 +67,7 @@ public final class SimulatedCluster {
     this.topology = topology;
     for (ClusterNode broker : brokers) {
       clientEndpoints.put(broker.getId(), new Endpoint(broker.getMachine().getHost(), CLIENT_PORT));
+      broker.getMachine().addCheck(() -> BufferCheck.checkBudget(broker));
     }
     this.clientMachine = simulator.addMachine("client");
     this.clientLoop = clientMachine.startProcess().createEventLoop("client");

@@ -1,9 +1,11 @@
 package io.quorumlog.broker.fetch;
 
 import io.quorumlog.replication.Replica;
+import io.quorumlog.runtime.BufferSizes;
 import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.OversizedBatch;
 import io.quorumlog.storage.ReadableLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reads of one Fetch request whose records are on disk, or are too many to copy in one task.
  * They start in queue order, as many at once as fit into one reservation of the {@link
- * DiskReadBudget}, and a partition gets further reads until it reaches its limit.
+ * DiskReadBudget}, and a partition gets further reads until it reaches its limit. The reservation
+ * covers the capacity of each buffer, from before its read until the response has taken it over.
  */
 final class BacklogReads {
   /** The further partitions of a request are left to later requests. */
@@ -29,6 +32,9 @@ final class BacklogReads {
 
   /** Bounds the time for which one read occupies a thread. */
   private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** Admits a few small reads, whose buffers have a minimum size. */
+  private static final int MIN_RESERVATION_BYTES = 16 << 10;
 
   /** The second response keeps the device busy while the client processes the current one. */
   private static final int READ_AHEAD_RESPONSE_COUNT = 2;
@@ -48,6 +54,12 @@ final class BacklogReads {
     private long nextOffset;
     private int remainingBytes;
     private boolean hasFailed;
+
+    /** The size of the batch at {@link #nextOffset} if it has exceeded a read's limit, or 0. */
+    private int nextBatchBytes;
+
+    /** The last such size, which later batches are likely to have too. */
+    private int lastOversizedBytes;
 
     Target(SessionPartition partition, Replica replica) {
       this.key = partition.key;
@@ -89,13 +101,17 @@ final class BacklogReads {
   private final DiskReadBudget budget;
   private final Map<PartitionKey, Target> targetsByKey = new LinkedHashMap<>();
   private final ArrayDeque<Target> waitingTargets;
-  private final int reservationBytes;
+  private final int maxResponseBytes;
   private final Runnable onComplete;
+  private int reservationBytes;
   private int runningReadCount;
   private long runningBytes;
 
   /** The size of the finished reads plus the limits of the running ones. */
   private long claimedBytes;
+
+  /** The same for the capacities of their buffers. */
+  private long retainedBytes;
 
   private boolean hasRecords;
   private long deadlineNanos;
@@ -122,8 +138,13 @@ final class BacklogReads {
       targetsByKey.put(target.key, target);
       requestedBytes += target.computeLimitBytes();
     }
-    int shareBytes = Math.max(MAX_READ_BYTES, budget.computeShareBytes());
-    reservationBytes = Math.clamp(requestedBytes, 1, Math.clamp(maxBytes, 1, shareBytes));
+    maxResponseBytes = Math.max(1, maxBytes);
+    // A buffer is at least half full.
+    reservationBytes =
+        Math.clamp(
+            2 * Math.min(requestedBytes, maxResponseBytes),
+            MIN_RESERVATION_BYTES,
+            Math.max(MAX_READ_BYTES, budget.computeShareBytes()));
   }
 
   void start() {
@@ -152,10 +173,18 @@ final class BacklogReads {
     closed = true;
     if (reserved && runningReadCount == 0) {
       reserved = false;
-      targetsByKey.values().forEach(target -> target.slices.forEach(LogSlice::release));
+      releaseSlices();
       targetsByKey.clear();
       budget.releaseBytes(reservationBytes);
     }
+  }
+
+  /** Also removes their targets, whose next reads would skip the released records. */
+  private void releaseSlices() {
+    targetsByKey.values().forEach(target -> target.slices.forEach(LogSlice::release));
+    targetsByKey.values().removeIf(target -> !target.slices.isEmpty());
+    claimedBytes = 0;
+    retainedBytes = 0;
   }
 
   private void continueReading() {
@@ -172,17 +201,62 @@ final class BacklogReads {
         waitingTargets.remove();
         continue;
       }
-      int maxBytes = Math.min(target.computeLimitBytes(), getMaxReadBytes());
+      int maxBytes =
+          Math.max(target.nextBatchBytes, Math.min(target.computeLimitBytes(), getMaxReadBytes()));
       // After a shortened read, this consumer's reads would not match the cached ones of others.
-      if (maxBytes > reservationBytes - claimedBytes) {
+      if (maxBytes > maxResponseBytes - claimedBytes || !fitsReservation(maxBytes)) {
         break;
       }
       startRead(waitingTargets.remove(), maxBytes);
     }
-    if (runningReadCount == 0) {
+    if (runningReadCount > 0) {
+      return;
+    }
+    Target blocked = findBlockedFirstTarget();
+    if (blocked == null) {
       readAhead();
       onComplete.run();
+    } else {
+      readOversizedBatch(blocked);
     }
+  }
+
+  /**
+   * Returns the partition with the response's first batch, if a limit has kept that from a read.
+   */
+  private @Nullable Target findBlockedFirstTarget() {
+    for (Target target : targetsByKey.values()) {
+      if (!target.slices.isEmpty() && target.slices.getFirst().getSizeBytes() > 0) {
+        return null;
+      }
+      if (target.nextBatchBytes > 0 && !target.hasFailed && target.isReadable()) {
+        return target;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Only the first batch of a response may exceed the limits (KIP-74). If it needs a larger
+   * reservation, the request first releases everything, so that it holds nothing while it waits.
+   */
+  private void readOversizedBatch(Target target) {
+    waitingTargets.clear();
+    if (!fitsReservation(target.nextBatchBytes)) {
+      releaseSlices();
+    }
+    if (fitsReservation(target.nextBatchBytes)) {
+      startRead(target, target.nextBatchBytes);
+    } else {
+      reserved = false;
+      budget.releaseBytes(reservationBytes);
+      reservationBytes = BufferSizes.computeCapacityBytes(target.nextBatchBytes);
+      start();
+    }
+  }
+
+  private boolean fitsReservation(int maxBytes) {
+    return BufferSizes.computeCapacityBytes(maxBytes) <= reservationBytes - retainedBytes;
   }
 
   /** The next request gets the partitions that this one leaves out, and then the others again. */
@@ -196,8 +270,10 @@ final class BacklogReads {
             && target.isReadable()) {
           ReadableLog log = target.replica.getLog();
           int maxBytes =
-              log.computeReadLimitBytes(
-                  target.nextOffset, Math.min(target.maxBytes, getMaxReadBytes()));
+              Math.max(
+                  target.lastOversizedBytes,
+                  log.computeReadLimitBytes(
+                      target.nextOffset, Math.min(target.maxBytes, getMaxReadBytes())));
           log.readAhead(target.nextOffset, maxBytes);
           remainingBytes -= maxBytes;
         }
@@ -206,7 +282,8 @@ final class BacklogReads {
   }
 
   private int getMaxReadBytes() {
-    return Math.min(reservationBytes, MAX_READ_BYTES);
+    return Math.min(
+        Math.min(maxResponseBytes, MAX_READ_BYTES), Integer.highestOneBit(reservationBytes));
   }
 
   private void startRead(Target target, int maxBytes) {
@@ -214,6 +291,8 @@ final class BacklogReads {
     runningReadCount++;
     runningBytes += maxBytes;
     claimedBytes += maxBytes;
+    retainedBytes += BufferSizes.computeCapacityBytes(maxBytes);
+    target.nextBatchBytes = 0;
     log.readShared(
         target.nextOffset,
         target.endOffset,
@@ -222,13 +301,25 @@ final class BacklogReads {
           runningReadCount--;
           runningBytes -= maxBytes;
           claimedBytes -= maxBytes;
+          retainedBytes -= BufferSizes.computeCapacityBytes(maxBytes);
           if (slice == null) {
             target.hasFailed = true;
+          } else if (slice instanceof OversizedBatch batch) {
+            handleOversizedBatch(target, batch.batchBytes());
           } else {
             addSlice(target, slice, maxBytes);
           }
           continueReading();
         });
+  }
+
+  private void handleOversizedBatch(Target target, int batchBytes) {
+    target.nextBatchBytes = batchBytes;
+    target.lastOversizedBytes = batchBytes;
+    hasRecords = true;
+    if (batchBytes <= Math.min(target.remainingBytes, maxResponseBytes)) {
+      waitingTargets.addLast(target);
+    }
   }
 
   private void addSlice(Target target, LogSlice slice, int maxBytes) {
@@ -248,6 +339,7 @@ final class BacklogReads {
     target.nextOffset = slice.getEndOffset();
     target.remainingBytes -= sizeBytes;
     claimedBytes += sizeBytes;
+    retainedBytes += slice.getRetainedBytes();
     hasRecords |= sizeBytes > 0;
     if (!isLastRead && sizeBytes > 0 && target.remainingBytes > 0) {
       waitingTargets.addLast(target);

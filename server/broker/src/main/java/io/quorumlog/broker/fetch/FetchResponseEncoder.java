@@ -43,9 +43,10 @@ final class FetchResponseEncoder {
     for (int index = 0; index < results.size(); index++) {
       topicCount += startsTopic(results, index) ? 1 : 0;
       PartitionResult result = results.get(index);
-      estimatedBytes +=
-          PARTITION_OVERHEAD_BYTES
-              + (result.records() instanceof JoinedSlice ? 0 : result.getRecordBytes());
+      estimatedBytes += PARTITION_OVERHEAD_BYTES + result.getRecordBytes();
+      if (result.records() != null && frame.wouldShare(result.getRecordBytes())) {
+        estimatedBytes -= result.records().estimateSharedCacheBytes();
+      }
     }
     output.ensureWritable(estimatedBytes);
     ResponseWriter writer = new ResponseWriter(output, version >= FIRST_FLEXIBLE_VERSION);

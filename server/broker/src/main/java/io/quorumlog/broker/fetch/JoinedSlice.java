@@ -38,6 +38,11 @@ record JoinedSlice(List<LogSlice> slices, int sizeBytes) implements LogSlice {
   }
 
   @Override
+  public int estimateSharedCacheBytes() {
+    return slices.stream().mapToInt(LogSlice::estimateSharedCacheBytes).sum();
+  }
+
+  @Override
   public void shareWith(CompositeOutput output) {
     slices.forEach(slice -> slice.shareWith(output));
   }

@@ -1,6 +1,9 @@
 package io.quorumlog.storage.engine;
 
+import io.quorumlog.runtime.BufferSizes;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.OversizedBatch;
 import io.quorumlog.storage.segment.SharedSlice;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -27,26 +30,29 @@ final class BacklogCache {
   /** Reads one log from disk. */
   interface Loader {
     /**
-     * Starts to read committed batches. The callback gets null after a failure.
+     * Starts to read committed batches. The callback gets a {@link SharedSlice}, an {@link
+     * OversizedBatch}, or null after a failure.
      *
      * @return an action that gives the read the priority of one that a consumer waits for
      */
     Runnable loadBatches(
-        long fromOffset,
-        int maxBytes,
-        boolean isReadAhead,
-        Consumer<@Nullable SharedSlice> callback);
+        long fromOffset, int maxBytes, boolean isReadAhead, Consumer<@Nullable LogSlice> callback);
   }
 
   /** The result of one read, which may still be running. */
   private static final class Entry {
     final LogCache log;
     final long fromOffset;
-    final List<Consumer<@Nullable SharedSlice>> waiters = new ArrayList<>(1);
+    final List<Consumer<@Nullable LogSlice>> waiters = new ArrayList<>(1);
     Runnable expediter = () -> {};
-    @Nullable SharedSlice batches;
 
-    /** The limit of a read-ahead whose batches no consumer has asked for yet, or 0. */
+    /** An {@link OversizedBatch} is kept too, so that consumers with small limits read it once. */
+    @Nullable LogSlice batches;
+
+    /** The capacity that a running read-ahead may allocate. A consumer's read has a reservation. */
+    int loadingBytes;
+
+    /** The capacity of a read-ahead whose batches no consumer has asked for yet, or 0. */
     int unreadBytes;
 
     boolean isRemoved;
@@ -69,8 +75,8 @@ final class BacklogCache {
 
     /** Implements {@code ReadableLog.readShared} for batches that are not in the WAL's buffer. */
     void readBatches(
-        long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable SharedSlice> callback) {
-      Entry entry = findEntry(fromOffset);
+        long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
+      Entry entry = findEntry(fromOffset, maxBytes);
       if (entry == null) {
         entry = startLoad(fromOffset, maxBytes, false);
       }
@@ -80,9 +86,9 @@ final class BacklogCache {
         entry.waiters.add(
             batches ->
                 callback.accept(
-                    batches == null ? null : batches.retainRange(fromOffset, toOffset, maxBytes)));
+                    batches == null ? null : retainRange(batches, fromOffset, toOffset, maxBytes)));
       } else {
-        SharedSlice range = entry.batches.retainRange(fromOffset, toOffset, maxBytes);
+        LogSlice range = retainRange(entry.batches, fromOffset, toOffset, maxBytes);
         usedEntries.addLast(entry);
         loop.execute(() -> callback.accept(range));
       }
@@ -90,9 +96,15 @@ final class BacklogCache {
 
     /** Starts a read at {@code fromOffset}, unless there is one or the memory for it is taken. */
     void readAhead(long fromOffset, int maxBytes) {
-      if (findEntry(fromOffset) == null && unreadBytes + maxBytes <= limitBytes / 2) {
-        startLoad(fromOffset, maxBytes, true).unreadBytes = maxBytes;
-        unreadBytes += maxBytes;
+      int capacityBytes = BufferSizes.computeCapacityBytes(maxBytes);
+      if (Math.max(unreadBytes, loadingBytes) + capacityBytes <= limitBytes / 2
+          && findEntry(fromOffset, maxBytes) == null) {
+        Entry entry = startLoad(fromOffset, maxBytes, true);
+        entry.unreadBytes = capacityBytes;
+        entry.loadingBytes = capacityBytes;
+        unreadBytes += capacityBytes;
+        loadingBytes += capacityBytes;
+        evictEntries();
       }
     }
 
@@ -101,12 +113,18 @@ final class BacklogCache {
       List.copyOf(entriesByOffset.values()).forEach(BacklogCache.this::removeEntry);
     }
 
-    private @Nullable Entry findEntry(long offset) {
+    private @Nullable Entry findEntry(long offset, int maxBytes) {
       Map.Entry<Long, Entry> floor = entriesByOffset.floorEntry(offset);
       if (floor == null) {
         return null;
       }
       Entry entry = floor.getValue();
+      if (entry.fromOffset == offset
+          && entry.batches instanceof OversizedBatch batch
+          && batch.batchBytes() <= maxBytes) {
+        removeEntry(entry);
+        return null;
+      }
       return entry.fromOffset == offset
               || (entry.batches != null && offset < entry.batches.getEndOffset())
           ? entry
@@ -130,6 +148,7 @@ final class BacklogCache {
   private final SequencedSet<Entry> usedEntries = new LinkedHashSet<>();
 
   private long cachedBytes;
+  private long loadingBytes;
   private long unreadBytes;
   private boolean isSweepScheduled;
 
@@ -146,24 +165,46 @@ final class BacklogCache {
     List.copyOf(usedEntries).forEach(this::removeEntry);
   }
 
-  private void finishLoad(Entry entry, @Nullable SharedSlice batches) {
-    if (batches == null || batches.getSizeBytes() == 0 || entry.isRemoved) {
+  /** Returns what {@code ReadableLog.readShared} selects from the result of a load. */
+  private LogSlice retainRange(LogSlice batches, long fromOffset, long toOffset, int maxBytes) {
+    if (!(batches instanceof SharedSlice shared)) {
+      return batches;
+    }
+    LogSlice range =
+        OversizedBatch.applyLimit(
+            shared.retainRange(fromOffset, toOffset, maxBytes), fromOffset, maxBytes);
+    return range instanceof SharedSlice selected ? selected.trimBuffer(loop.getAllocator()) : range;
+  }
+
+  private void finishLoad(Entry entry, @Nullable LogSlice batches) {
+    loadingBytes -= entry.loadingBytes;
+    if (batches == null
+        || (batches instanceof SharedSlice && batches.getSizeBytes() == 0)
+        || entry.isRemoved) {
       removeEntry(entry);
     } else {
-      batches.buffer().retain();
+      if (batches instanceof SharedSlice shared) {
+        shared.buffer().retain();
+      } else {
+        markRead(entry);
+      }
       entry.batches = batches;
       entry.expediter = () -> {};
       cachedBytes += getChargedBytes(batches);
       usedEntries.addLast(entry);
-      while (cachedBytes > limitBytes) {
-        removeEntry(usedEntries.getFirst());
-      }
+      evictEntries();
       scheduleSweep();
     }
     entry.waiters.forEach(waiter -> waiter.accept(batches));
     entry.waiters.clear();
     if (batches != null) {
       batches.release();
+    }
+  }
+
+  private void evictEntries() {
+    while (cachedBytes + loadingBytes > limitBytes) {
+      removeEntry(usedEntries.getFirst());
     }
   }
 
@@ -188,8 +229,8 @@ final class BacklogCache {
   }
 
   /** The overhead bounds the number of small entries, and so their heap. */
-  private static long getChargedBytes(SharedSlice batches) {
-    return (long) batches.buffer().capacity() + ENTRY_OVERHEAD_BYTES;
+  private static long getChargedBytes(LogSlice batches) {
+    return (long) batches.getRetainedBytes() + ENTRY_OVERHEAD_BYTES;
   }
 
   private void scheduleSweep() {

@@ -8,6 +8,7 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.OversizedBatch;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TimestampScan;
@@ -22,7 +23,6 @@ import io.quorumlog.storage.segment.PagePool;
 import io.quorumlog.storage.segment.Segment;
 import io.quorumlog.storage.segment.SegmentBlock;
 import io.quorumlog.storage.segment.SegmentReader;
-import io.quorumlog.storage.segment.SharedSlice;
 import io.quorumlog.storage.segment.SliceBuilder;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
@@ -130,13 +130,15 @@ final class ColdReader {
       long fromOffset,
       int maxBytes,
       ReaderPool.Priority priority,
-      Consumer<? super SharedSlice> onRead,
+      Consumer<? super LogSlice> onRead,
       Consumer<IOException> onFailure) {
     var slice = new BufferSlice(fromOffset, loop.getAllocator(), maxBytes);
-    return pool.submitRead(
+    ReaderPool.Read<BufferSlice> read =
+        planRead(partitionId, log, segments, slice, log.highWatermark, maxBytes);
+    return pool.<LogSlice>submitRead(
         priority,
-        planRead(partitionId, log, segments, slice, log.highWatermark, maxBytes),
-        _ -> onRead.accept(slice.toSharedSlice()),
+        readers -> read.runStep(readers) == null ? null : slice.takeResult(),
+        onRead::accept,
         error -> {
           slice.release();
           onFailure.accept(error);
@@ -144,8 +146,11 @@ final class ColdReader {
   }
 
   /** Retains {@code batches} now, and reports them after the loop has done its other work. */
-  void retainBatches(LogSlice batches, Consumer<? super RetainedSlice> onRetained) {
-    var retained = RetainedSlice.retainBatches(batches, loop.getAllocator());
+  void retainBatches(LogSlice batches, Consumer<? super LogSlice> onRetained) {
+    LogSlice retained =
+        batches instanceof OversizedBatch
+            ? batches
+            : RetainedSlice.retainBatches(batches, loop.getAllocator());
     loop.executeAfterFlush(() -> onRetained.accept(retained));
   }
 

@@ -4,11 +4,11 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.OffsetRange;
+import io.quorumlog.storage.OversizedBatch;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.TimestampScan;
 import io.quorumlog.storage.file.DamagedDataException;
-import io.quorumlog.storage.segment.SharedSlice;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TimestampScans;
@@ -156,9 +156,11 @@ final class PartitionReader {
         };
     LogSlice recentBatches = readFromMemory(fromOffset, toOffset, maxBytes);
     if (recentBatches == null) {
-      getBacklog().readBatches(fromOffset, toOffset, maxBytes, onRead::accept);
+      getBacklog().readBatches(fromOffset, toOffset, maxBytes, onRead);
     } else {
-      store.getColdReader().retainBatches(recentBatches, onRead);
+      store
+          .getColdReader()
+          .retainBatches(OversizedBatch.applyLimit(recentBatches, fromOffset, maxBytes), onRead);
     }
   }
 
@@ -184,10 +186,7 @@ final class PartitionReader {
   }
 
   private Runnable loadBatches(
-      long fromOffset,
-      int maxBytes,
-      boolean isReadAhead,
-      Consumer<@Nullable SharedSlice> callback) {
+      long fromOffset, int maxBytes, boolean isReadAhead, Consumer<@Nullable LogSlice> callback) {
     int plannedResetCount = resetCount;
     return store
         .getColdReader()

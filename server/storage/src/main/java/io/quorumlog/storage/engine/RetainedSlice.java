@@ -10,20 +10,39 @@ import java.util.List;
  * Batches from the WAL's cache that stay valid until {@link #release}. Large ones keep their chunks
  * from being overwritten, and small ones are copies.
  */
-record RetainedSlice(List<ByteBuf> parts, int sizeBytes, long endOffset, boolean hasRecords)
+record RetainedSlice(
+    List<ByteBuf> parts, int sizeBytes, int retainedBytes, long endOffset, boolean hasRecords)
     implements LogSlice {
   static RetainedSlice retainBatches(LogSlice batches, ByteBufAllocator allocator) {
     var output =
         CompositeOutput.createSharing(
             allocator.buffer(batches.getSizeBytes() - batches.estimateSharedCacheBytes()));
     batches.shareWith(output);
+    // The WAL's cache accounts for its chunks.
+    int retainedBytes = Math.max(batches.getSizeBytes(), output.getBuffer().capacity());
     return new RetainedSlice(
-        output.takeParts(), batches.getSizeBytes(), batches.getEndOffset(), batches.hasRecords());
+        output.takeParts(),
+        batches.getSizeBytes(),
+        retainedBytes,
+        batches.getEndOffset(),
+        batches.hasRecords());
   }
 
   @Override
   public int getSizeBytes() {
     return sizeBytes;
+  }
+
+  @Override
+  public int getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  @Override
+  public int estimateSharedCacheBytes() {
+    return parts.stream()
+        .mapToInt(part -> CompositeOutput.countSharedBytes(part, part.readableBytes()))
+        .sum();
   }
 
   @Override

@@ -3,32 +3,48 @@ package io.quorumlog.storage.segment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.runtime.BufferSizes;
 import io.quorumlog.runtime.CompositeOutput;
+import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.OversizedBatch;
 
-/** A slice in one reference-counted buffer, which a socket can send as it is. */
+/**
+ * A slice of at most {@code maxBytes} in one reference-counted buffer, which a socket can send as
+ * it is.
+ */
 public final class BufferSlice extends SliceBuilder {
+  private final long fromOffset;
   private final ByteBufAllocator allocator;
   private final int maxBytes;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
 
   public BufferSlice(long fromOffset, ByteBufAllocator allocator, int maxBytes) {
     super(fromOffset);
+    this.fromOffset = fromOffset;
     this.allocator = allocator;
     this.maxBytes = maxBytes;
   }
 
-  /** Passes this slice's reference to the result. */
-  public SharedSlice toSharedSlice() {
-    return new SharedSlice(buffer, 0, getSizeBytes(), getEndOffset(), hasRecords());
+  /** Returns an {@link OversizedBatch}, or a {@link SharedSlice} that takes over the reference. */
+  public LogSlice takeResult() {
+    return getSizeBytes() > maxBytes
+        ? new OversizedBatch(fromOffset, getSizeBytes())
+        : new SharedSlice(buffer, 0, getSizeBytes(), getEndOffset(), hasRecords())
+            .trimBuffer(allocator);
   }
 
   @Override
   protected void appendBytes(ByteBuf source, int index, int length) {
-    if (length > 0 && getSizeBytes() == 0) {
+    if (length == 0 || length > maxBytes) {
+      return;
+    }
+    if (getSizeBytes() == 0) {
+      int maxCapacityBytes = BufferSizes.computeCapacityBytes(maxBytes);
       // A read that starts with a large block is likely to reach its limit.
       buffer =
           allocator.buffer(
-              length < CompositeOutput.MIN_SHARED_BYTES ? length : Math.max(length, maxBytes));
+              length < CompositeOutput.MIN_SHARED_BYTES ? length : maxCapacityBytes,
+              maxCapacityBytes);
     }
     buffer.writeBytes(source, index, length);
   }

@@ -1,6 +1,8 @@
 package io.quorumlog.storage.segment;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.quorumlog.runtime.BufferSizes;
 import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
@@ -40,6 +42,30 @@ public record SharedSlice(
     }
     return new SharedSlice(
         buffer.retain(), fromIndex, toIndex - fromIndex, rangeEndOffset, rangeHasRecords);
+  }
+
+  /**
+   * Returns this slice, or releases it and returns a copy if it leaves most of its buffer unused.
+   */
+  public SharedSlice trimBuffer(ByteBufAllocator allocator) {
+    if (BufferSizes.fillsHalf(buffer, sizeBytes)) {
+      return this;
+    }
+    int capacityBytes = BufferSizes.computeCapacityBytes(sizeBytes);
+    ByteBuf copy = allocator.buffer(capacityBytes, capacityBytes);
+    writeTo(copy);
+    release();
+    return new SharedSlice(copy, 0, sizeBytes, endOffset, hasRecords);
+  }
+
+  @Override
+  public int getRetainedBytes() {
+    return buffer.capacity();
+  }
+
+  @Override
+  public int estimateSharedCacheBytes() {
+    return CompositeOutput.countSharedBytes(buffer, sizeBytes);
   }
 
   @Override

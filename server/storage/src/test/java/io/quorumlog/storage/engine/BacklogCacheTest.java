@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.storage.LogSlice;
+import io.quorumlog.storage.OversizedBatch;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.TestBatch;
@@ -62,10 +63,30 @@ class BacklogCacheTest {
       log.readAhead(random.nextInt(BATCH_COUNT), random.nextInt(1, 3 * VALUE_BYTES));
       LogSlice slice = readShared(log, fromOffset, toOffset, maxBytes);
 
+      if (slice instanceof OversizedBatch batch) {
+        assertThat(batch.batchBytes()).isBetween(VALUE_BYTES, VALUE_BYTES + 100);
+        // A read-ahead with a smaller limit may have been running.
+        maxBytes = Math.max(maxBytes, batch.batchBytes());
+        slice = readShared(log, fromOffset, toOffset, maxBytes);
+      }
+
       assertThat(slice.getEndOffset()).isBetween(fromOffset + 1L, (long) toOffset);
-      assertThat(slice.getSizeBytes()).isLessThanOrEqualTo(Math.max(maxBytes, VALUE_BYTES + 100));
+      assertThat(slice.getSizeBytes()).isLessThanOrEqualTo(maxBytes);
+      assertThat(slice.getRetainedBytes()).isLessThanOrEqualTo(2 * slice.getSizeBytes());
       assertBatches(slice, fromOffset, (int) slice.getEndOffset());
     }
+  }
+
+  @Test
+  void readsOversizedBatchOnceToReportItsSize() {
+    PartitionLog log = writeBacklog(1 << 20);
+    LogSlice first = readShared(log, 1, BATCH_COUNT, VALUE_BYTES);
+    harness.disk.setStalled(true);
+
+    assertThat(readShared(log, 1, BATCH_COUNT, 1)).isEqualTo(first);
+
+    harness.disk.setStalled(false);
+    assertBatches(readShared(log, 1, BATCH_COUNT, ((OversizedBatch) first).batchBytes()), 1, 2);
   }
 
   @Test

@@ -84,6 +84,11 @@ final class BrokerConnections {
             ClientCodec.encodeRequest(output, request, (short) version, correlationId, clientId));
   }
 
+  /** Leaves the responses of {@code brokerId} unread, until a timeout closes the connection. */
+  void stopReading(int brokerId) {
+    links.computeIfAbsent(brokerId, Link::new).connection.setReadEnabled(false);
+  }
+
   /** Returns whether the current connection to {@code brokerId} has delivered a response. */
   boolean hasAnswered(int brokerId) {
     Link link = links.get(brokerId);

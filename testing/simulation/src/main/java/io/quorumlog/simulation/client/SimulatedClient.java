@@ -66,6 +66,11 @@ public final class SimulatedClient {
     connections.setClientId(clientId);
   }
 
+  /** Leaves the responses of {@code brokerId} unread, until a timeout closes the connection. */
+  public void stopReading(int brokerId) {
+    connections.stopReading(brokerId);
+  }
+
   /** Starts each later connection with an ApiVersions request that names this client library. */
   public void announceSoftware(String name, String version) {
     connections.announceSoftware(name, version);
@@ -164,7 +169,7 @@ public final class SimulatedClient {
                 recordFetch(partition, fetchOffset, result), result.preferredReadReplica()));
   }
 
-  static FetchRequestData createFetch(
+  public static FetchRequestData createFetch(
       TopicPartition partition, int leaderEpoch, long fetchOffset, int maxBytes) {
     return new FetchRequestData()
         .setMaxWaitMs(FETCH_WAIT_MILLIS)

@@ -4,6 +4,7 @@ import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.controller.balancer.BalancerService;
 import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.BufferCheck;
 import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.SimulatedCluster;
@@ -89,9 +90,12 @@ final class SeededRun {
         runsBalancer ? BalancerWorkload.createTopic(cluster) : List.of();
     TransactionTopic transactionTopic =
         random.nextBoolean() ? new TransactionTopic(cluster, plan, tier != null) : null;
+    List<TopicPartition> backlogPartitions =
+        stressesBuffers() ? cluster.createTopic("backlog", 1, plan.replicationFactor()) : List.of();
     ReplicaInvariants.install(cluster);
     Workloads workloads = new Workloads(cluster, partitions, plan, profile);
     workloads.addWideTopicWriters(widePartitions);
+    backlogPartitions.forEach(workloads::addPipelinedFetches);
     if (cleanupTopic != null) {
       workloads.addWorkloads(cleanupTopic.createWorkloads());
     }
@@ -179,6 +183,7 @@ final class SeededRun {
     partitions.forEach(cluster::readCommittedValues);
     widePartitions.forEach(cluster::readCommittedValues);
     balancedPartitions.forEach(cluster::readCommittedValues);
+    backlogPartitions.forEach(cluster::readCommittedValues);
     if (simulator.getEventCount(BalancerService.FAILURE_EVENT) > 0) {
       throw simulator.createFailure(
           "a plan of the balancer has failed; a replay logs its cause", null);
@@ -203,6 +208,18 @@ final class SeededRun {
     if (tier != null) {
       tier.checkTopicDeletion(cluster);
     }
+    BufferCheck.waitUntilReleased(cluster);
+  }
+
+  /**
+   * The connections that a full client memory closes would disturb the availability checks and the
+   * scripted sequences of the other profiles.
+   */
+  private boolean stressesBuffers() {
+    return profile != FaultProfile.CONTROLLERS
+        && profile != FaultProfile.REPLICATION
+        && profile != FaultProfile.PERSISTENT
+        && simulator.getSeed() % 3 == 0;
   }
 
   /** Creates one partition for each broker, on it and the next two. */
@@ -265,6 +282,11 @@ final class SeededRun {
     ClusterBuilder builder = SimulatedCluster.builder();
     if (upgrades) {
       builder.setting(NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(), FeatureLevels.LATEST - 1);
+    }
+    if (stressesBuffers()) {
+      builder
+          .setting("fetch.max.disk.read.bytes", 1 << 20)
+          .setting("log.read.cache.bytes", drawValue(0, 300_000));
     }
     if (runsBalancer) {
       BalancerWorkload.configureCluster(builder);

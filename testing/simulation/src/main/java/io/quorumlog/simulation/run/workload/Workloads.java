@@ -110,6 +110,11 @@ public final class Workloads {
     workloads.add(balancerOperator);
   }
 
+  /** Adds a client that writes large batches to {@code partition}, and abandons fetches of them. */
+  public void addPipelinedFetches(TopicPartition partition) {
+    workloads.add(new PipelinedFetchWorkload(cluster, partition));
+  }
+
   /** Adds one writer for every six of {@code partitions}. */
   public void addWideTopicWriters(List<TopicPartition> partitions) {
     for (int index = 0; index < partitions.size() / 6; index++) {
