@@ -14,6 +14,9 @@ final class DirectoryProcess {
   private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(500);
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(16);
 
+  /** The exit status of a node that has named the cause, unlike one that has crashed. */
+  private static final int FAILURE_STATUS = 1;
+
   private final int brokerId;
   private final String path;
   private final ProcessBuilder builder;
@@ -21,6 +24,7 @@ final class DirectoryProcess {
   private long startNanos = System.nanoTime();
   private long restartDelayNanos = MIN_RESTART_DELAY.toNanos();
   private boolean isStopping;
+  private boolean hasFailedToStart;
 
   DirectoryProcess(int brokerId, String path, ProcessBuilder builder) {
     this.brokerId = brokerId;
@@ -40,6 +44,11 @@ final class DirectoryProcess {
     return isStopping;
   }
 
+  /** Returns whether no process runs, and the last one has reported a failure after its start. */
+  boolean hasFailedToStart() {
+    return hasFailedToStart && !isStopping;
+  }
+
   /** Starts the first process, or the next one after a delay that grows while they keep exiting. */
   void startIfDue() {
     long nowNanos = System.nanoTime();
@@ -48,6 +57,7 @@ final class DirectoryProcess {
     }
     if (process != null) {
       boolean ranLong = nowNanos - startNanos > MAX_RESTART_DELAY.toNanos();
+      hasFailedToStart = !ranLong && process.exitValue() == FAILURE_STATUS;
       restartDelayNanos =
           ranLong
               ? MIN_RESTART_DELAY.toNanos()
@@ -69,10 +79,12 @@ final class DirectoryProcess {
     try {
       Process started = builder.start();
       process = started;
+      hasFailedToStart = false;
       LOG.info("Started broker {} of directory {} with pid {}", brokerId, path, started.pid());
       Thread.ofPlatform().daemon().name("output-" + brokerId).start(() -> copyOutput(started));
     } catch (IOException e) {
       LOG.error("Cannot start broker {} of directory {}: {}", brokerId, path, e.toString());
+      hasFailedToStart = true;
       startNanos = System.nanoTime() + MAX_RESTART_DELAY.toNanos();
     }
   }
@@ -84,6 +96,13 @@ final class DirectoryProcess {
       process.toHandle().destroy();
     }
     isStopping = true;
+  }
+
+  void killProcess() {
+    if (process != null && process.isAlive()) {
+      LOG.error("Killing broker {} of directory {}, which has not stopped in time", brokerId, path);
+      process.toHandle().destroyForcibly();
+    }
   }
 
   /** Returns false if a process has failed its controlled shutdown, or outlasts the deadline. */

@@ -1,12 +1,12 @@
 package io.quorumlog.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.node.config.ConfigReport;
+import io.quorumlog.node.config.DirectorySettings;
 import io.quorumlog.node.config.NodeConfigFiles;
 import io.quorumlog.runtime.system.SystemRuntime;
 import java.io.IOException;
@@ -32,8 +32,6 @@ import org.slf4j.LoggerFactory;
  * the configuration file. It waits for no data disk, so one that hangs stops only its own broker.
  */
 final class DirectorySupervisor {
-  static final String INDEX_OPTION = "--directory-index";
-
   private static final Logger LOG = LoggerFactory.getLogger(DirectorySupervisor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(5);
@@ -42,6 +40,10 @@ final class DirectorySupervisor {
   private final Map<String, String> overrides;
   private final int nodeId;
   private final SortedMap<Integer, DirectoryProcess> processesByIndex = new TreeMap<>();
+
+  /** The settings with the latest {@code log.dirs} that was not refused. */
+  private Settings acceptedSettings;
+
   private Map<Integer, String> pathsByIndex;
   private @Nullable Map<Integer, String> refusedPathsByIndex;
   private boolean isStopping;
@@ -50,6 +52,7 @@ final class DirectorySupervisor {
     this.configFile = configFile;
     this.overrides = overrides;
     this.nodeId = settings.get(NodeSettings.NODE_ID);
+    this.acceptedSettings = settings;
     this.pathsByIndex = NodeSettings.getDataDirectories(settings);
   }
 
@@ -72,7 +75,8 @@ final class DirectorySupervisor {
   /**
    * Runs until the process ends.
    *
-   * @throws StartupException once no broker runs, which is then no failure of a single disk
+   * @throws StartupException once every broker has failed to start, which is then no failure of a
+   *     single disk
    */
   void superviseBrokers() throws InterruptedException {
     createDirectoriesOfNewNode();
@@ -83,7 +87,10 @@ final class DirectorySupervisor {
     }
   }
 
-  /** Stops all brokers together, and returns whether each has completed its controlled shutdown. */
+  /**
+   * Stops all brokers together, kills those that take too long, and returns whether each has
+   * completed its controlled shutdown.
+   */
   synchronized boolean shutDown() {
     isStopping = true;
     List<DirectoryProcess> running =
@@ -97,6 +104,8 @@ final class DirectorySupervisor {
       }
     } catch (InterruptedException _) {
       return false;
+    } finally {
+      running.forEach(DirectoryProcess::killProcess);
     }
     return isComplete;
   }
@@ -126,7 +135,7 @@ final class DirectorySupervisor {
                   NodeRole.BROKER, NodeConfigFiles.mergeValues(configFile, overrides))
               .getSettings();
       if (settings.get(NodeSettings.NODE_ID) == nodeId) {
-        applyDirectories(NodeSettings.getDataDirectories(settings));
+        applyDirectories(settings);
       }
     } catch (StartupException e) {
       LOG.debug(
@@ -137,7 +146,8 @@ final class DirectorySupervisor {
   }
 
   /** An index determines the broker id, so no broker could start on a directory that has moved. */
-  private void applyDirectories(Map<Integer, String> newPathsByIndex) {
+  private void applyDirectories(Settings settings) {
+    Map<Integer, String> newPathsByIndex = NodeSettings.getDataDirectories(settings);
     List<String> movedPaths =
         newPathsByIndex.entrySet().stream()
             .filter(entry -> !entry.getValue().equals(pathsByIndex.get(entry.getKey())))
@@ -145,6 +155,7 @@ final class DirectorySupervisor {
             .filter(pathsByIndex::containsValue)
             .toList();
     if (movedPaths.isEmpty()) {
+      acceptedSettings = settings;
       pathsByIndex = newPathsByIndex;
       refusedPathsByIndex = null;
     } else if (!newPathsByIndex.equals(refusedPathsByIndex)) {
@@ -161,8 +172,7 @@ final class DirectorySupervisor {
       return;
     }
     if (!processesByIndex.isEmpty()
-        && processesByIndex.values().stream()
-            .noneMatch(process -> process.isRunning() || process.isStopping())) {
+        && processesByIndex.values().stream().allMatch(DirectoryProcess::hasFailedToStart)) {
       throw new StartupException("the brokers of all directories in log.dirs have exited");
     }
     processesByIndex.forEach(
@@ -172,18 +182,28 @@ final class DirectorySupervisor {
           }
         });
     processesByIndex.values().removeIf(process -> process.isStopping() && !process.isRunning());
-    pathsByIndex.forEach(
-        (index, path) -> processesByIndex.computeIfAbsent(index, _ -> planProcess(index, path)));
+    for (DirectorySettings.Entry entry : DirectorySettings.listEntries(acceptedSettings)) {
+      processesByIndex.computeIfAbsent(entry.directoryIndex(), _ -> planProcess(entry));
+    }
     processesByIndex.values().forEach(DirectoryProcess::startIfDue);
   }
 
-  private DirectoryProcess planProcess(int index, String path) {
+  private DirectoryProcess planProcess(DirectorySettings.Entry entry) {
     String launcher = Objects.requireNonNull(System.getProperty("quorumlog.launcher"));
-    List<String> command = new ArrayList<>(List.of(launcher, "broker", INDEX_OPTION + "=" + index));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                launcher,
+                "broker",
+                NodeCommand.DIRECTORY_INDEX_OPTION + "=" + entry.directoryIndex()));
     if (configFile != null) {
       command.add("--config=" + configFile);
     }
-    overrides.forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));
+    // A process that starts later must not take these from a file that has been refused since.
+    Map<String, String> values = new TreeMap<>(overrides);
+    values.put(NodeSettings.NODE_ID.key(), Integer.toString(nodeId));
+    values.put(NodeSettings.LOG_DIRS.key(), acceptedSettings.get(NodeSettings.LOG_DIRS));
+    values.forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));
     var builder = new ProcessBuilder(command);
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -197,6 +217,6 @@ final class DirectorySupervisor {
                     .formatted(
                         memoryBytes / pathsByIndex.size(),
                         Objects.requireNonNullElse(options, "")));
-    return new DirectoryProcess(BrokerIds.deriveBrokerId(nodeId, index), path, builder);
+    return new DirectoryProcess(entry.brokerId(), entry.path(), builder);
   }
 }

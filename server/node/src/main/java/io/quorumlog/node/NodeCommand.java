@@ -15,6 +15,9 @@ import picocli.CommandLine.Option;
 public abstract class NodeCommand implements Callable<Integer> {
   public static final String VERSION = "Quorumlog " + Release.NUMBER;
 
+  /** Marks the command line of a broker that runs under a supervisor. */
+  public static final String DIRECTORY_INDEX_OPTION = "--directory-index";
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -34,7 +37,7 @@ public abstract class NodeCommand implements Callable<Integer> {
   private boolean checksOnly;
 
   /** Set by {@link DirectorySupervisor} for each of its processes. */
-  @Option(names = DirectorySupervisor.INDEX_OPTION, hidden = true)
+  @Option(names = DIRECTORY_INDEX_OPTION, hidden = true)
   private @Nullable Integer directoryIndex;
 
   private final NodeRole role;

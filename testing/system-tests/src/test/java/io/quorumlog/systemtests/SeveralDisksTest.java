@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.common.BrokerIds;
+import io.quorumlog.launcher.FreePorts;
+import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.runtime.system.LockedDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -76,10 +79,105 @@ class SeveralDisksTest {
 
       List<ProcessHandle> brokers =
           List.of(findBrokerProcess(cluster, 0), findBrokerProcess(cluster, 1));
-      cluster.killNode(1);
+      Signal.KILL.sendTo(cluster.getNode(1).pid());
       Clients.waitUntil(
           "the brokers exit with their supervisor",
           () -> brokers.stream().allMatch(broker -> broker.info().arguments().isEmpty()));
+    }
+  }
+
+  @Test
+  void stopsAndRemovesAllBrokersOfNode() throws Exception {
+    try (var cluster =
+            TemporaryCluster.start(3, 3, Map.of("offsets.topic.replication.factor", "1"));
+        Admin admin = Clients.createAdmin(cluster)) {
+      Path directory = cluster.getDirectory().path();
+      addSecondDirectories(cluster);
+      admin
+          .createTopics(List.of(new NewTopic("single", Map.of(0, List.of(SECOND_OF_NODE_1)))))
+          .all()
+          .get();
+      try (var producer = Clients.createProducer(cluster, Map.of())) {
+        producer.send(new ProducerRecord<>("single", "value")).get();
+      }
+
+      List<ProcessHandle> brokers =
+          List.of(findBrokerProcess(cluster, 0), findBrokerProcess(cluster, 1));
+      cluster.getProcesses().signalNodes(List.of(cluster.getNode(1)), Signal.STOP);
+      waitForBrokerCount(admin, 4);
+      cluster.killNode(1);
+      assertThat(brokers).allMatch(broker -> broker.info().arguments().isEmpty());
+      cluster.startStoppedNodes();
+
+      Commands.runQuorumlog("decommission", "--dir", directory, 1).getSuccessfulOutput();
+      replaceDirectories(cluster, 1, "log.dirs=,disk");
+      Commands.runQuorumlog("cluster", "remove-node", "--dir", directory, 1)
+          .assertFailsWith("broker 2000000101 still has");
+      Commands.runQuorumlog("cluster", "stop", "--dir", directory).getSuccessfulOutput();
+      Commands.runQuorumlog("cluster", "start", "--dir", directory).getSuccessfulOutput();
+      Commands.runQuorumlog("cluster", "status", "--dir", directory).getSuccessfulOutput();
+      assertThat(Clients.readValues(cluster, "single")).containsExactly("value");
+
+      Path disk = cluster.getDirectory().getDataDirectory(BrokerIds.deriveBrokerId(2, 1));
+      Commands.runQuorumlog("cluster", "stop-node", "--dir", directory, 2).getSuccessfulOutput();
+      try (LockedDirectory _ = LockedDirectory.lockDirectory(disk)) {
+        Commands.runQuorumlog("cluster", "stop-node", "--dir", directory, 2)
+            .assertFailsWith("node 2 is not stopped");
+      }
+      cluster.startStoppedNodes();
+      Commands.runQuorumlog("decommission", "--dir", directory, 2, BrokerIds.deriveBrokerId(2, 1))
+          .getSuccessfulOutput();
+      Commands.runQuorumlog("cluster", "remove-node", "--dir", directory, 2).getSuccessfulOutput();
+      assertThat(disk).isEmptyDirectory();
+      assertThat(admin.describeMetadataQuorum().quorumInfo().get().observers())
+          .noneMatch(broker -> BrokerIds.getNodeId(broker.replicaId()) == 2);
+      assertThat(
+              Commands.runQuorumlog(
+                      "cluster",
+                      "add-node",
+                      "--dir",
+                      directory,
+                      "--role",
+                      "controller",
+                      "--port",
+                      FreePorts.findBasePort(1))
+                  .getSuccessfulOutput())
+          .contains("Added controller 9004");
+    }
+  }
+
+  @Test
+  void restartsBrokerBesideFailedDiskAndRefusedList() throws Exception {
+    try (var cluster = TemporaryCluster.start(3, 3, Map.of());
+        Admin admin = Clients.createAdmin(cluster)) {
+      Path directory = cluster.getDirectory().path();
+      addSecondDirectories(cluster);
+      admin
+          .createTopics(List.of(new NewTopic("single", Map.of(0, List.of(SECOND_OF_NODE_1)))))
+          .all()
+          .get();
+      try (var producer = Clients.createProducer(cluster, Map.of())) {
+        producer.send(new ProducerRecord<>("single", "value")).get();
+      }
+      Path firstDisk = cluster.getDirectory().getDataDirectory(1);
+      Files.move(firstDisk, firstDisk.resolveSibling("unmounted"));
+      findBrokerProcess(cluster, 0).destroyForcibly();
+      waitForLogLine(cluster, "does not exist: mount its disk");
+      Files.createDirectory(firstDisk.resolveSibling("new"));
+      replaceDirectories(cluster, 1, "log.dirs=data,new,disk");
+      waitForLogLine(cluster, "Ignoring the new log.dirs");
+
+      ProcessHandle crashed = findBrokerProcess(cluster, 1);
+      crashed.destroyForcibly();
+      crashed.onExit().get();
+
+      assertThat(Clients.readValues(cluster, "single")).containsExactly("value");
+      assertThat(firstDisk.resolveSibling("new")).isEmptyDirectory();
+      replaceDirectories(cluster, 1, "log.dirs=data,disk");
+      Commands.runQuorumlog("cluster", "status", "--dir", directory).assertFailsWith("Broker 1 of");
+      Commands.runQuorumlog(
+              "rolling-restart", "--dir", directory, "--ignore-unreplicated", SECOND_OF_NODE_1)
+          .getSuccessfulOutput();
     }
   }
 

@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
 final class ClusterCommand {
   private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(1);
 
-  /** A node that is {@code RUNNING} has a process, but does not answer. */
+  /** A node that is {@code RUNNING} has a process, but it or one of its brokers does not answer. */
   enum NodeState {
     STOPPED,
     RUNNING,
@@ -118,7 +118,7 @@ final class ClusterCommand {
   @Command(
       name = "remove-node",
       description =
-          "Removes a controller, or a broker without replicas, from the running cluster. A node of this machine is stopped and its data deleted.")
+          "Removes a controller, or a node whose brokers have no replicas, from the running cluster. A node of this machine is stopped and its data deleted.")
   void removeNode(
       @Mixin ConnectionOptions connection,
       @Parameters(paramLabel = "NODE_ID", description = "A node of this machine, or any voter.")
@@ -174,18 +174,24 @@ final class ClusterCommand {
 
   private static NodeStatus probeNode(
       ClusterDirectory directory, ClusterProcesses processes, NodeEntry node) throws IOException {
-    NodeState state =
-        !processes.isRunning(node)
-            ? NodeState.STOPPED
-            : NodeProbe.isAnswering(directory, node) ? NodeState.SERVING : NodeState.RUNNING;
+    List<NodeEntry> members = directory.listMembers(node);
+    NodeState state = processes.isRunning(node) ? NodeState.SERVING : NodeState.STOPPED;
+    for (NodeEntry member : members) {
+      if (state != NodeState.STOPPED && !NodeProbe.isAnswering(directory, member)) {
+        state = NodeState.RUNNING;
+        if (members.size() > 1) {
+          System.err.printf("Broker %d of %s does not serve.%n", member.id(), member.dataDir());
+        }
+      }
+    }
     return new NodeStatus(
         node.id(),
         node.role(),
         state,
         node.pid(),
-        node.getEndpoint().toString(),
+        members.getFirst().getEndpoint().toString(),
         node.rack(),
-        state == NodeState.STOPPED ? null : directory.readHttpUrl(node.id()));
+        state == NodeState.STOPPED ? null : directory.readHttpUrl(members.getFirst().id()));
   }
 
   private static ClusterMembership createMembership(ConnectionOptions connection, Admin admin) {

@@ -137,7 +137,13 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
     Thread abortHook = new Thread(processes::abortSpawnedNodes, "abort-start");
     Runtime.getRuntime().addShutdownHook(abortHook);
-    processes.startCluster(Duration.ofSeconds(timeoutSeconds));
+    try {
+      processes.startCluster(Duration.ofSeconds(timeoutSeconds));
+    } catch (StartupException e) {
+      // It has stopped the nodes that must not keep running.
+      Runtime.getRuntime().removeShutdownHook(abortHook);
+      throw e;
+    }
     Runtime.getRuntime().removeShutdownHook(abortHook);
     ClusterManifest manifest = directory.readManifest();
     System.out.printf(
@@ -146,6 +152,15 @@ final class ClusterStartCommand implements Callable<Integer> {
         manifest.listNodes(NodeRole.BROKER).size(),
         directory.path(),
         manifest.bootstrapServers());
+    for (NodeEntry node : manifest.listNodes(NodeRole.BROKER)) {
+      directory.listMembers(node).stream()
+          .filter(broker -> !Files.isDirectory(Path.of(broker.dataDir())))
+          .forEach(
+              broker ->
+                  System.err.printf(
+                      "Broker %d does not serve, because %s is missing.%n",
+                      broker.id(), broker.dataDir()));
+    }
     for (NodeEntry controller : manifest.listNodes(NodeRole.CONTROLLER)) {
       String url = directory.readHttpUrl(controller.id());
       if (url != null) {
@@ -202,7 +217,7 @@ final class ClusterStartCommand implements Callable<Integer> {
         .nodes()
         .equals(
             existing.nodes().stream()
-                .map(node -> node.withProcess(0, directory.getDataDirectory(node.id())))
+                .map(node -> node.withProcess(0, directory.getFirstDataDirectory(node.id())))
                 .toList())) {
       throw new StartupException(
           "%s holds a different cluster (%d controllers, %d brokers, %d racks, base port %d): omit those options to resume it, or choose another --dir"

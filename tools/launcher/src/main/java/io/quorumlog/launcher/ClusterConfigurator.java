@@ -99,11 +99,13 @@ public record ClusterConfigurator(ClusterDirectory directory) {
   void deleteNode(int nodeId) throws IOException {
     try (Closeable _ = directory.lockDirectory()) {
       // The manifest lists the node until its data is gone, so that the command can be repeated.
-      if (Files.exists(directory.getDataDirectory(nodeId))) {
-        // The directory itself may be a mount point, whose lost+found belongs to root.
-        try (Stream<Path> entries = Files.list(directory.getDataDirectory(nodeId))) {
-          for (Path entry : entries.filter(path -> !path.endsWith("lost+found")).toList()) {
-            Directories.deleteRecursively(entry);
+      for (Path dataDirectory : directory.listDataDirectories(nodeId).values()) {
+        if (Files.exists(dataDirectory)) {
+          // The directory itself may be a mount point, whose lost+found belongs to root.
+          try (Stream<Path> entries = Files.list(dataDirectory)) {
+            for (Path entry : entries.filter(path -> !path.endsWith("lost+found")).toList()) {
+              Directories.deleteRecursively(entry);
+            }
           }
         }
       }

@@ -1,5 +1,6 @@
 package io.quorumlog.launcher;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
@@ -7,6 +8,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.monitoring.NodeMonitor;
 import io.quorumlog.node.NodeRole;
+import io.quorumlog.node.config.DirectorySettings;
 import io.quorumlog.node.config.PropertiesReader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,7 +16,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -67,21 +72,68 @@ public record ClusterDirectory(Path path) {
     return getNodeDirectory(nodeId).resolve("node.log");
   }
 
-  /** Returns the first of the node's {@code log.dirs}, which an operator may have edited. */
-  public Path getDataDirectory(int nodeId) {
-    Path configFile = getConfigFile(nodeId);
-    return configFile.resolveSibling(
-        Files.exists(configFile)
-            ? NodeSettings.getDataDirectories(readSettings(nodeId)).firstEntry().getValue()
-            : NodePlan.DATA_DIRECTORY);
+  /**
+   * Returns the node's {@code log.dirs}, which an operator may have edited, by the id of the broker
+   * or controller that uses each.
+   */
+  public SequencedMap<Integer, Path> listDataDirectories(int nodeId) {
+    SequencedMap<Integer, Path> pathsById = new LinkedHashMap<>();
+    for (DirectorySettings.Entry entry : listEntries(nodeId)) {
+      pathsById.put(entry.brokerId(), getNodeDirectory(nodeId).resolve(entry.path()));
+    }
+    return pathsById;
   }
 
   /**
-   * Returns the base URL of the HTTP endpoints of the node's latest process, or null if it has
-   * never served them.
+   * Returns the directory of one broker or controller. A node can have {@linkplain
+   * #listDataDirectories several brokers}, and need not have one with its own id.
    */
-  public @Nullable String readHttpUrl(int nodeId) throws IOException {
-    Path file = getDataDirectory(nodeId).resolve(NodeMonitor.URL_FILE_NAME);
+  public Path getDataDirectory(int memberId) {
+    Path dataDirectory = listDataDirectories(BrokerIds.getNodeId(memberId)).get(memberId);
+    if (dataDirectory == null) {
+      throw new StartupException(
+          "log.dirs in %s has no directory for broker %d"
+              .formatted(getConfigFile(BrokerIds.getNodeId(memberId)), memberId));
+    }
+    return dataDirectory;
+  }
+
+  /** Returns each broker of {@code node} with its own id, port and directory, or the controller. */
+  public List<NodeEntry> listMembers(NodeEntry node) {
+    return listEntries(node.id()).stream()
+        .map(
+            entry ->
+                new NodeEntry(
+                    entry.brokerId(),
+                    node.role(),
+                    node.pid(),
+                    node.host(),
+                    node.port() + entry.portOffset(),
+                    node.rack(),
+                    getNodeDirectory(node.id()).resolve(entry.path()).toString()))
+        .toList();
+  }
+
+  /** Returns the directory that the manifest shows for the node. */
+  public Path getFirstDataDirectory(int nodeId) {
+    return listDataDirectories(nodeId).firstEntry().getValue();
+  }
+
+  List<DirectorySettings.Entry> listEntries(int nodeId) {
+    Map<String, String> values =
+        Files.exists(getConfigFile(nodeId))
+            ? PropertiesReader.readValues(getConfigFile(nodeId))
+            : Map.of(NodeSettings.LOG_DIRS.key(), NodePlan.DATA_DIRECTORY);
+    return DirectorySettings.listEntries(
+        new Settings(values).withValue(NodeSettings.NODE_ID.key(), Integer.toString(nodeId)));
+  }
+
+  /**
+   * Returns the base URL of the HTTP endpoints of the latest process of a broker or controller, or
+   * null if it has never served them.
+   */
+  public @Nullable String readHttpUrl(int memberId) throws IOException {
+    Path file = getDataDirectory(memberId).resolve(NodeMonitor.URL_FILE_NAME);
     // The file is empty while a starting node writes it.
     String url = Files.exists(file) ? Files.readString(file) : "";
     return url.isEmpty() ? null : url;
@@ -121,7 +173,7 @@ public record ClusterDirectory(Path path) {
         node.host(),
         node.port(),
         node.rack(),
-        getDataDirectory(node.id()).toString());
+        getFirstDataDirectory(node.id()).toString());
   }
 
   public Path getNodeDirectory(int nodeId) {

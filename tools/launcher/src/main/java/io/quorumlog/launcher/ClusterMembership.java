@@ -1,5 +1,6 @@
 package io.quorumlog.launcher;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
@@ -12,6 +13,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +86,8 @@ public final class ClusterMembership {
   }
 
   /**
-   * Removes a voter of any machine, or a broker of this machine that has no replicas. A local node
-   * is stopped and its data deleted.
+   * Removes a voter of any machine, or a node of this machine none of whose brokers has a replica.
+   * A local node is stopped and its data deleted.
    */
   public void removeNode(int nodeId) throws IOException, InterruptedException {
     NodeEntry node = findLocalNode(nodeId).orElse(null);
@@ -90,11 +95,21 @@ public final class ClusterMembership {
       throw new StartupException(
           "node %d is neither a voter nor a node of this machine".formatted(nodeId));
     }
+    if (node != null) {
+      NodeOrigin.checkOwnData(directory, nodeId);
+    }
     if (node != null && node.role() == NodeRole.BROKER) {
       // This description can be outdated. It only avoids the stop of a broker that is in use.
       checkEmpty(nodeId);
       processes.stopNodes(List.of(node));
-      client.unregisterEmptyBroker(nodeId);
+      // A broker whose entry of log.dirs has been emptied can still be registered.
+      Set<Integer> brokerIds = new TreeSet<>(directory.listDataDirectories(nodeId).keySet());
+      client.fetchNodeIds().stream()
+          .filter(brokerId -> BrokerIds.getNodeId(brokerId) == nodeId)
+          .forEach(brokerIds::add);
+      for (int brokerId : brokerIds) {
+        client.unregisterEmptyBroker(brokerId);
+      }
     } else {
       client.removeVoter(nodeId);
       storeVoters();
@@ -105,12 +120,16 @@ public final class ClusterMembership {
     }
   }
 
-  private void checkEmpty(int brokerId) throws InterruptedException {
-    long replicaCount = client.countAssignedReplicas(brokerId);
-    if (replicaCount > 0) {
+  private void checkEmpty(int nodeId) throws InterruptedException {
+    SortedMap<Integer, Integer> countsByBrokerId = client.countAssignedReplicas(nodeId);
+    if (!countsByBrokerId.isEmpty()) {
       throw new StartupException(
-          "broker %d still has %d replicas: move them first with 'quorumlog decommission'"
-              .formatted(brokerId, replicaCount));
+          countsByBrokerId.entrySet().stream()
+              .map(
+                  entry ->
+                      "broker %d still has %d replicas".formatted(entry.getKey(), entry.getValue()))
+              .collect(
+                  Collectors.joining(", ", "", ": move them first with 'quorumlog decommission'")));
     }
   }
 
@@ -128,7 +147,9 @@ public final class ClusterMembership {
           "the cluster enforces ACLs, and this machine has no broker whose security settings a new one could copy: start it with a configuration file of its own");
     }
     List<Integer> usedIds =
-        Stream.concat(client.fetchNodeIds().stream(), manifest.nodes().stream().map(NodeEntry::id))
+        Stream.concat(
+                client.fetchNodeIds().stream().map(BrokerIds::getNodeId),
+                manifest.nodes().stream().map(NodeEntry::id))
             .toList();
     int firstId = isBroker ? 1 : Topology.FIRST_CONTROLLER_ID;
     int nodeId =
@@ -157,11 +178,12 @@ public final class ClusterMembership {
   private int findHighestPort(ClusterManifest manifest) {
     int highestPort = 0;
     for (NodeEntry node : manifest.nodes()) {
+      int portOffset = directory.listEntries(node.id()).getLast().portOffset();
       for (Endpoint endpoint :
           directory.readSettings(node.id()).get(NodeSettings.LISTENERS).values()) {
-        highestPort = Math.max(highestPort, endpoint.port());
+        highestPort = Math.max(highestPort, endpoint.port() + portOffset);
       }
-      highestPort = Math.max(highestPort, node.port());
+      highestPort = Math.max(highestPort, node.port() + portOffset);
     }
     return highestPort;
   }

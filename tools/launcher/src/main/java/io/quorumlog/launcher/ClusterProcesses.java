@@ -2,7 +2,9 @@ package io.quorumlog.launcher;
 
 import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.node.NodeCommand;
 import io.quorumlog.node.NodeRole;
+import io.quorumlog.node.config.DirectorySettings;
 import io.quorumlog.runtime.system.DataDirectoryLock;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,6 +19,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the node processes of a {@link ClusterDirectory}. */
 public final class ClusterProcesses {
@@ -92,6 +96,9 @@ public final class ClusterProcesses {
       ClusterManifest manifest = directory.readManifest();
       try {
         for (NodeEntry node : nodes) {
+          NodeOrigin.checkOwnData(directory, node.id());
+        }
+        for (NodeEntry node : nodes) {
           if (!isRunning(manifest.getNode(node.id()))) {
             spawned.add(spawnNode(node, isDenseHost(manifest)));
             manifest = manifest.withNode(spawned.getLast());
@@ -106,27 +113,37 @@ public final class ClusterProcesses {
 
   /**
    * Starts every stopped node and waits until all serve. If that fails, stops the nodes that it
-   * started.
+   * started, unless only single disks' brokers have failed.
    */
   public void startCluster(Duration timeout) throws IOException, InterruptedException {
     checkPortsUnused();
     List<NodeEntry> spawned = spawnNodes(directory.readManifest().nodes());
+    List<NodeEntry> failedBrokers;
     try {
-      new ReadinessWaiter(directory, this).waitUntilReady(timeout);
+      failedBrokers = new ReadinessWaiter(directory, this).waitUntilReady(timeout);
     } catch (StartupException e) {
       killNodes(spawned);
       throw e;
+    }
+    if (!failedBrokers.isEmpty()) {
+      throw new StartupException(
+          "the brokers of %s do not serve after %d s, and all others keep running; see their nodes' logs"
+              .formatted(
+                  failedBrokers.stream().map(NodeEntry::dataDir).toList(), timeout.toSeconds()));
     }
   }
 
   /** Fails if another process answers at the port of a stopped node. */
   public void checkPortsUnused() {
     for (NodeEntry node : directory.readManifest().nodes()) {
-      // Its answers would pass for those of the new node.
-      if (!isRunning(node) && NodeProbe.isAnswering(node)) {
-        throw new StartupException(
-            "%s of %s %d is in use by another process: stop that, or create the cluster with another --base-port"
-                .formatted(node.getEndpoint(), node.role(), node.id()));
+      for (NodeEntry member :
+          isRunning(node) ? List.<NodeEntry>of() : directory.listMembers(node)) {
+        // Its answers would pass for those of the new node.
+        if (NodeProbe.isAnswering(member)) {
+          throw new StartupException(
+              "%s of %s %d is in use by another process: stop that, or create the cluster with another --base-port"
+                  .formatted(member.getEndpoint(), member.role(), member.id()));
+        }
       }
     }
   }
@@ -153,8 +170,11 @@ public final class ClusterProcesses {
    * @throws StartupException if any process still uses the data of one of {@code nodes}
    */
   public void stopNodes(List<NodeEntry> nodes) throws InterruptedException {
-    signalAndWait(nodes, ProcessHandle::destroy);
+    // A broker is no longer found once its supervisor has exited.
+    List<ProcessHandle> supervisedBrokers = findSupervisedBrokers(nodes);
+    signalAndWait(findProcesses(nodes), ProcessHandle::destroy);
     killNodes(nodes);
+    signalAndWait(supervisedBrokers, ProcessHandle::destroyForcibly);
     nodes.forEach(this::checkUnlocked);
   }
 
@@ -187,7 +207,7 @@ public final class ClusterProcesses {
 
   private void unmarkRunningNodes() throws IOException {
     for (NodeEntry node : listInterruptedRestarts()) {
-      if (isRunning(node) || DataDirectoryLock.isLocked(directory.getDataDirectory(node.id()))) {
+      if (isRunning(node) || findLockedDirectory(node) != null) {
         Files.deleteIfExists(getRestartMarker(node));
       }
     }
@@ -199,19 +219,22 @@ public final class ClusterProcesses {
         .toList();
   }
 
-  /** Sends SIGKILL and waits until the ports and locks are released. */
+  /**
+   * Sends SIGKILL to the nodes and all their brokers, and waits until the ports and locks are
+   * released.
+   */
   public void killNodes(List<NodeEntry> nodes) throws InterruptedException {
-    signalAndWait(nodes, ProcessHandle::destroyForcibly);
+    signalAndWait(findAllProcesses(nodes), ProcessHandle::destroyForcibly);
   }
 
   /**
-   * Sends {@code signal} to those of {@code nodes} that run, without waiting for its effect.
-   * Returns the {@link System#nanoTime} just before the first signal.
+   * Sends {@code signal} to those of {@code nodes} that run and to all their brokers, without
+   * waiting for its effect. Returns the {@link System#nanoTime} just before the first signal.
    */
   public long signalNodes(List<NodeEntry> nodes, Signal signal) {
-    List<NodeEntry> running = nodes.stream().filter(this::isRunning).toList();
+    List<ProcessHandle> running = findAllProcesses(nodes);
     long signalNanos = System.nanoTime();
-    running.forEach(node -> signal.sendTo(node.pid()));
+    running.forEach(process -> signal.sendTo(process.pid()));
     return signalNanos;
   }
 
@@ -225,9 +248,9 @@ public final class ClusterProcesses {
 
   /** The manifest does not know a process that was started by other means. */
   private void checkUnlocked(NodeEntry node) {
-    Path dataDirectory = directory.getDataDirectory(node.id());
     try {
-      if (DataDirectoryLock.isLocked(dataDirectory)) {
+      Path dataDirectory = findLockedDirectory(node);
+      if (dataDirectory != null) {
         throw new StartupException(
             "node %d is not stopped: %s is locked by a process that the launcher did not start"
                 .formatted(node.id(), dataDirectory));
@@ -236,6 +259,16 @@ public final class ClusterProcesses {
       throw new StartupException(
           "cannot check that node %d is stopped: %s".formatted(node.id(), e), e);
     }
+  }
+
+  private @Nullable Path findLockedDirectory(NodeEntry node) throws IOException {
+    for (Path dataDirectory : directory.listDataDirectories(node.id()).values()) {
+      // No process can lock a failed disk's directory.
+      if (Files.isDirectory(dataDirectory) && DataDirectoryLock.isLocked(dataDirectory)) {
+        return dataDirectory;
+      }
+    }
+    return null;
   }
 
   private static boolean isDenseHost(ClusterManifest manifest) {
@@ -263,11 +296,12 @@ public final class ClusterProcesses {
     if (isDenseHost) {
       builder.environment().putIfAbsent("QUORUMLOG_DENSE_HOST", "1");
     }
+    NodeOrigin.recordOrigin(directory, node.id());
     Process process = builder.start();
     spawnedProcesses.put(node.id(), process);
     process.getOutputStream().close();
     Files.deleteIfExists(getRestartMarker(node));
-    return node.withProcess(process.pid(), directory.getDataDirectory(node.id()));
+    return node.withProcess(process.pid(), directory.getFirstDataDirectory(node.id()));
   }
 
   /**
@@ -308,9 +342,8 @@ public final class ClusterProcesses {
     }
   }
 
-  private void signalAndWait(List<NodeEntry> nodes, Predicate<ProcessHandle> signal)
+  private static void signalAndWait(List<ProcessHandle> processes, Predicate<ProcessHandle> signal)
       throws InterruptedException {
-    List<ProcessHandle> processes = findProcesses(nodes);
     for (ProcessHandle process : processes) {
       if (!signal.test(process) && !hasExited(process)) {
         throw new StartupException(
@@ -323,6 +356,31 @@ public final class ClusterProcesses {
 
   private List<ProcessHandle> findProcesses(List<NodeEntry> nodes) {
     return nodes.stream().flatMap(node -> findProcess(node).stream()).toList();
+  }
+
+  /** The brokers come first, because the exit of their supervisor starts a controlled shutdown. */
+  private List<ProcessHandle> findAllProcesses(List<NodeEntry> nodes) {
+    return Stream.concat(findSupervisedBrokers(nodes).stream(), findProcesses(nodes).stream())
+        .toList();
+  }
+
+  /** Reads the process table only for nodes with several directories, because that is slow. */
+  private List<ProcessHandle> findSupervisedBrokers(List<NodeEntry> nodes) {
+    return findProcesses(nodes.stream().filter(this::mayBeSupervisor).toList()).stream()
+        .flatMap(ProcessHandle::children)
+        .filter(
+            child ->
+                child.info().commandLine().orElse("").contains(NodeCommand.DIRECTORY_INDEX_OPTION))
+        .toList();
+  }
+
+  private boolean mayBeSupervisor(NodeEntry node) {
+    try {
+      return DirectorySettings.hasSeveralEntries(directory.readSettings(node.id()));
+    } catch (StartupException _) {
+      // The node has started with an earlier version of the file.
+      return true;
+    }
   }
 
   /** Waits for at most {@link #STOP_TIMEOUT}. */

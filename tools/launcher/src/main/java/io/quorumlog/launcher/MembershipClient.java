@@ -1,5 +1,6 @@
 package io.quorumlog.launcher;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
@@ -57,8 +58,11 @@ final class MembershipClient {
         .toList();
   }
 
-  /** Counts the replicas that the metadata assigns to a broker. Fails if an ACL hides a topic. */
-  long countAssignedReplicas(int brokerId) throws InterruptedException {
+  /**
+   * Counts the replicas that the metadata assigns to each broker of a node, if it has any. Fails if
+   * an ACL hides a topic.
+   */
+  SortedMap<Integer, Integer> countAssignedReplicas(int nodeId) throws InterruptedException {
     List<String> names =
         repeatRequest(
                 () ->
@@ -69,16 +73,15 @@ final class MembershipClient {
             .stream()
             .map(ConfigResource::name)
             .toList();
-    long replicaCount = 0;
+    SortedMap<Integer, Integer> countsByBrokerId = new TreeMap<>();
     for (List<String> batch : RequestBatches.splitItems(names)) {
-      replicaCount +=
-          repeatRequest(() -> admin.describeTopics(batch).allTopicNames()).values().stream()
-              .flatMap(topic -> topic.partitions().stream())
-              .flatMap(partition -> partition.replicas().stream())
-              .filter(replica -> replica.id() == brokerId)
-              .count();
+      repeatRequest(() -> admin.describeTopics(batch).allTopicNames()).values().stream()
+          .flatMap(topic -> topic.partitions().stream())
+          .flatMap(partition -> partition.replicas().stream())
+          .filter(replica -> BrokerIds.getNodeId(replica.id()) == nodeId)
+          .forEach(replica -> countsByBrokerId.merge(replica.id(), 1, Integer::sum));
     }
-    return replicaCount;
+    return countsByBrokerId;
   }
 
   boolean enforcesAcls() throws InterruptedException {

@@ -1,5 +1,6 @@
 package io.quorumlog.launcher;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
@@ -45,8 +46,9 @@ public final class NodeHttpClient {
   }
 
   /**
-   * Returns the client of a node of {@code directory}, or null if that has never served HTTP. It
-   * trusts exactly the node's own certificate, which need not name the address in its URL.
+   * Returns the client of a broker or controller of {@code directory}, or null if that has never
+   * served HTTP. It trusts exactly the node's own certificate, which need not name the address in
+   * its URL.
    */
   public static @Nullable NodeHttpClient findForNode(ClusterDirectory directory, int nodeId)
       throws IOException {
@@ -55,7 +57,9 @@ public final class NodeHttpClient {
       return null;
     }
     try {
-      var settings = new Settings(NodeConfigFiles.readValues(directory.getConfigFile(nodeId)));
+      var settings =
+          new Settings(
+              NodeConfigFiles.readValues(directory.getConfigFile(BrokerIds.getNodeId(nodeId))));
       String passwordFile = settings.get(NodeSettings.HTTP_PASSWORD_FILE);
       return new NodeHttpClient(
           url,

@@ -1,6 +1,7 @@
 package io.quorumlog.launcher;
 
 import io.quorumlog.broker.security.SecuritySettings;
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.SecurityProtocol;
 import io.quorumlog.common.config.Settings;
@@ -18,7 +19,9 @@ import java.util.function.Predicate;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Asks one node whether it serves. */
+/**
+ * Asks one of the {@linkplain ClusterDirectory#listMembers members} of a node whether it serves.
+ */
 public final class NodeProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
@@ -28,12 +31,13 @@ public final class NodeProbe {
   private NodeProbe() {}
 
   /**
-   * A broker must list all local brokers, and a leader for every partition of the offsets topic. A
-   * controller must listen. So must a broker without free disk space, which may stay fenced:
-   * freeing that space needs a running cluster.
+   * A broker must list all {@code expectedBrokers}, and a leader for every partition of the offsets
+   * topic. A controller must listen. So must a broker without free disk space, which may stay
+   * fenced: freeing that space needs a running cluster.
    */
-  static boolean isServing(ClusterDirectory directory, NodeEntry node, ClusterManifest manifest) {
-    if (isBrokerWithoutSpace(directory, node)) {
+  static boolean isServing(
+      ClusterDirectory directory, NodeEntry node, List<NodeEntry> expectedBrokers) {
+    if (isBrokerWithoutSpace(node)) {
       return acceptsConnections(node);
     }
     return isSecuredBroker(directory, node)
@@ -41,11 +45,11 @@ public final class NodeProbe {
         : probeNode(
             node,
             metadata ->
-                manifest.listNodes(NodeRole.BROKER).stream()
+                expectedBrokers.stream()
                         .allMatch(
                             broker ->
                                 metadata.brokers().find(broker.id()) != null
-                                    || isBrokerWithoutSpace(directory, broker))
+                                    || isBrokerWithoutSpace(broker))
                     && metadata.topics().stream()
                         .allMatch(
                             topic ->
@@ -69,8 +73,8 @@ public final class NodeProbe {
         : isAnswering(node);
   }
 
-  private static boolean isBrokerWithoutSpace(ClusterDirectory directory, NodeEntry node) {
-    File dataDirectory = directory.getDataDirectory(node.id()).toFile();
+  private static boolean isBrokerWithoutSpace(NodeEntry node) {
+    File dataDirectory = new File(node.dataDir());
     return node.role() == NodeRole.BROKER
         && dataDirectory.getTotalSpace() > 0
         && dataDirectory.getUsableSpace() < MIN_USABLE_DISK_BYTES;
@@ -90,7 +94,7 @@ public final class NodeProbe {
     if (node.role() != NodeRole.BROKER) {
       return false;
     }
-    Settings settings = directory.readSettings(node.id());
+    Settings settings = directory.readSettings(BrokerIds.getNodeId(node.id()));
     return SecuritySettings.enforcesAcls(settings)
         || ClientListener.listAll(settings).stream()
             .anyMatch(listener -> listener.protocol() != SecurityProtocol.PLAINTEXT);

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -23,44 +25,91 @@ final class ReadinessWaiter {
     this.processes = processes;
   }
 
-  /** Throws a {@link StartupException} as soon as a node exits, or after {@code timeout}. */
-  void waitUntilReady(Duration timeout) throws IOException, InterruptedException {
-    ClusterManifest manifest = directory.readManifest();
-    waitForNodes(manifest.nodes(), node -> NodeProbe.isServing(directory, node, manifest), timeout);
-  }
-
-  /** Waits for one node, whatever the state of the others. */
-  void waitUntilAnswering(int nodeId, Duration timeout) throws IOException, InterruptedException {
-    waitForNodes(
-        List.of(directory.readManifest().getNode(nodeId)),
-        // A controller's HTTP listener may be out of reach, and the voter change waits for it
-        // anyway.
-        node ->
-            node.role() == NodeRole.CONTROLLER
-                ? NodeProbe.isAnswering(node)
-                : NodeProbe.isAnswering(directory, node),
-        timeout);
-  }
-
-  private void waitForNodes(List<NodeEntry> nodes, Predicate<NodeEntry> isReady, Duration timeout)
-      throws IOException, InterruptedException {
+  /**
+   * Waits until all members serve, except the brokers whose data directories are missing.
+   *
+   * @return the members that do not serve after {@code timeout}, although another one of their node
+   *     does
+   * @throws StartupException as soon as a node exits, or if none of its members serves in time
+   */
+  List<NodeEntry> waitUntilReady(Duration timeout) throws IOException, InterruptedException {
+    List<NodeEntry> nodes = directory.readManifest().nodes();
+    List<NodeEntry> members =
+        nodes.stream().flatMap(node -> directory.listMembers(node).stream()).toList();
+    // With several directories, a failed one must not make the other brokers look unready.
+    List<NodeEntry> soleBrokers =
+        nodes.stream()
+            .filter(node -> node.role() == NodeRole.BROKER)
+            .map(directory::listMembers)
+            .filter(brokers -> brokers.size() == 1)
+            .map(List::getFirst)
+            .toList();
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<NodeEntry> failedBrokers = new ArrayList<>();
     for (NodeEntry node : nodes) {
-      while (!isReady.test(node)) {
-        checkAllRunning(nodes);
-        if (System.nanoTime() - deadlineNanos > 0) {
-          throw new StartupException(
-              "%s %d does not serve after %d s; see %s"
-                  .formatted(
-                      node.role(),
-                      node.id(),
-                      timeout.toSeconds(),
-                      directory.getLogFile(node.id())));
+      List<NodeEntry> nodeMembers = directory.listMembers(node);
+      Predicate<NodeEntry> isServing =
+          member -> NodeProbe.isServing(directory, member, soleBrokers);
+      if (!waitForCondition(nodes, () -> nodeMembers.stream().anyMatch(isServing), deadlineNanos)) {
+        throw createTimeout(node, timeout);
+      }
+    }
+    // By now, a new node has created its directories.
+    List<NodeEntry> expectedBrokers =
+        members.stream()
+            .filter(member -> member.role() == NodeRole.BROKER)
+            .filter(member -> Files.isDirectory(Path.of(member.dataDir())))
+            .toList();
+    if (!expectedBrokers.equals(soleBrokers)) {
+      for (NodeEntry broker : expectedBrokers) {
+        if (!waitForCondition(
+                nodes, () -> NodeProbe.isServing(directory, broker, expectedBrokers), deadlineNanos)
+            && !NodeProbe.isServing(directory, broker, List.of(broker))) {
+          failedBrokers.add(broker);
         }
-        Thread.sleep(POLL_INTERVAL);
       }
     }
     checkAllRunning(nodes);
+    return failedBrokers;
+  }
+
+  /** Waits for all members of one node, whatever the state of the others. */
+  void waitUntilAnswering(int nodeId, Duration timeout) throws IOException, InterruptedException {
+    NodeEntry node = directory.readManifest().getNode(nodeId);
+    // A controller's HTTP listener may be out of reach, and the voter change waits for it anyway.
+    Predicate<NodeEntry> isAnswering =
+        member ->
+            member.role() == NodeRole.CONTROLLER
+                ? NodeProbe.isAnswering(member)
+                : NodeProbe.isAnswering(directory, member);
+    if (!waitForCondition(
+        List.of(node),
+        () -> directory.listMembers(node).stream().allMatch(isAnswering),
+        System.nanoTime() + timeout.toNanos())) {
+      throw createTimeout(node, timeout);
+    }
+    checkAllRunning(List.of(node));
+  }
+
+  /** Returns false at the deadline, and fails once one of {@code nodes} has exited. */
+  private boolean waitForCondition(
+      List<NodeEntry> nodes, BooleanSupplier condition, long deadlineNanos)
+      throws IOException, InterruptedException {
+    while (!condition.getAsBoolean()) {
+      checkAllRunning(nodes);
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return true;
+  }
+
+  private StartupException createTimeout(NodeEntry node, Duration timeout) {
+    return new StartupException(
+        "%s %d does not serve after %d s; see %s"
+            .formatted(
+                node.role(), node.id(), timeout.toSeconds(), directory.getLogFile(node.id())));
   }
 
   private void checkAllRunning(List<NodeEntry> nodes) throws IOException {

@@ -65,7 +65,7 @@ public record Decommission(
         executor
             .progress()
             .reportStep(
-                "Broker %d is empty and cordoned. Stop it, and repeat this command to unregister it."
+                "Broker %d is empty and cordoned. Stop it, and repeat this command to unregister it. Stopping its node also stops the brokers of that node's other disks."
                     .formatted(brokerId));
       } else {
         if (state.brokersById().containsKey(brokerId)) {

@@ -72,7 +72,11 @@ final class RestartOptions {
   RollingRestart createRestart(Admin admin) throws InterruptedException {
     ProcessInventory inventory = OperationsClient.readInventory(admin);
     Set<Integer> unknownIds = getNodeIds();
-    unknownIds.removeAll(inventory.nodesById().keySet());
+    // A node keeps its id after its first disk has been retired.
+    for (int registeredId : inventory.nodesById().keySet()) {
+      unknownIds.remove(registeredId);
+      unknownIds.remove(BrokerIds.getNodeId(registeredId));
+    }
     if (!unknownIds.isEmpty()) {
       throw new StartupException(
           "node %d is neither a controller nor a registered broker"
@@ -92,7 +96,8 @@ final class RestartOptions {
     ClusterDirectory directory = connection.getDirectory();
     Set<Integer> remoteIds =
         inventory.selectIds(
-            node -> nodeIds.isEmpty() ? node.isActive() : nodeIds.contains(node.nodeId()));
+            node ->
+                nodeIds.isEmpty() ? node.isActive() : BrokerIds.sharesNode(node.nodeId(), nodeIds));
     directory
         .readManifest()
         .nodes()

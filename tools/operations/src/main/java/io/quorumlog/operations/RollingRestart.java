@@ -51,8 +51,11 @@ public record RollingRestart(
     check.findUnsafeReasons(selectedIds);
     Set<Integer> brokerIds =
         selectIds(
-            OperationsClient.readBrokers(admin, selectedIds).values(),
-            broker -> broker.isActive() || !selectedIds.isEmpty());
+            OperationsClient.readBrokers(admin, Set.of()).values(),
+            broker ->
+                broker.isActive()
+                    ? selectedIds.isEmpty() || BrokerIds.sharesNode(broker.brokerId(), selectedIds)
+                    : selectedIds.contains(broker.brokerId()));
     restartControllers(nodeId -> selectedIds.isEmpty() || selectedIds.contains(nodeId));
     restartBrokers(brokerIds, selectedIds, progress::reportStep);
     if (selectedIds.isEmpty()) {
@@ -81,11 +84,23 @@ public record RollingRestart(
     while (true) {
       waitForPreferredLeaders(restartedIds, NO_TIMEOUT);
       Map<Integer, BrokerStatus> remaining = OperationsClient.readBrokers(check.admin(), Set.of());
-      remaining.keySet().removeIf(brokerId -> BrokerIds.sharesNode(brokerId, restartedIds));
+      remaining
+          .values()
+          .removeIf(
+              broker ->
+                  restartedIds.contains(broker.brokerId())
+                      || (broker.isActive()
+                          && BrokerIds.sharesNode(broker.brokerId(), restartedIds)));
       if (remaining.isEmpty()) {
         return;
       }
       Set<Integer> activeIds = selectIds(remaining.values(), BrokerStatus::isActive);
+      if (activeIds.isEmpty()
+          && remaining.keySet().stream().allMatch(id -> BrokerIds.sharesNode(id, restartedIds))) {
+        throw new StartupException(
+            "brokers %s are still fenced after the restart of their nodes: replace their disks, or decommission them. All other nodes are done"
+                .formatted(remaining.keySet()));
+      }
       if (activeIds.isEmpty()) {
         throw new StartupException(
             "brokers %s are fenced, and have not been restarted: pass their ids to restart them, or decommission them. All other nodes are done"

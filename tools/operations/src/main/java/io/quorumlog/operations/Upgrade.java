@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -36,7 +37,7 @@ record Upgrade(
         .progress()
         .reportStep(
             "%d nodes can be restarted with release %s."
-                .formatted(inventory.selectIds(this::isPending).size(), target.number()));
+                .formatted(listPendingIds(inventory).size(), target.number()));
   }
 
   void upgradeNodes() throws IOException, InterruptedException {
@@ -44,7 +45,7 @@ record Upgrade(
     var monitor = new UpgradeMonitor(restart, target.number(), nodeTimeout, inventory);
     var monitoredRestart =
         new RollingRestart(restart.check(), monitor, restart.maxBrokerCount(), restart.progress());
-    Set<Integer> inactiveIds = inventory.selectIds(node -> isPending(node) && !node.isActive());
+    Set<Integer> inactiveIds = selectPendingIds(inventory, node -> !node.isActive());
     if (!inactiveIds.isEmpty()) {
       // Together, because each may need the others to catch up.
       monitoredRestart.restartOnceSafe(inactiveIds);
@@ -55,7 +56,7 @@ record Upgrade(
       restartPendingNodes(monitoredRestart, inventory);
       Set<Integer> awaitedIds =
           monitoredRestart.waitForPreferredLeaders(
-              inventory.selectIds(this::isSelectedBroker), nodeTimeout);
+              selectIds(inventory, this::isSelectedBroker), nodeTimeout);
       if (!awaitedIds.isEmpty()) {
         restart
             .progress()
@@ -64,7 +65,7 @@ record Upgrade(
                     .formatted(Lists.abbreviateList(awaitedIds)));
       }
       inventory = monitor.waitForUpgradedNodes();
-    } while (!inventory.selectIds(this::isPending).isEmpty());
+    } while (!listPendingIds(inventory).isEmpty());
     reportReleases(inventory);
     if (inventory.selectIds(node -> !node.runsRelease(target.number())).isEmpty()
         && inventory.featureLevel() < target.supportedLevels().maxLevel()) {
@@ -84,8 +85,8 @@ record Upgrade(
     monitoredRestart.waitForBrokers(
         inventory.selectIds(
             node -> isSelectedBroker(node) && upgradedBrokerIds.contains(node.nodeId())));
-    monitoredRestart.restartControllers(inventory.selectIds(this::isPending)::contains);
-    var brokerIds = inventory.selectIds(node -> !node.isController() && isPending(node));
+    monitoredRestart.restartControllers(listPendingIds(inventory)::contains);
+    var brokerIds = selectPendingIds(inventory, node -> !node.isController());
     if (!isRollback && upgradedBrokerIds.isEmpty() && !brokerIds.isEmpty()) {
       // A release that cannot run or lead as a broker then affects one broker, not one of each
       // cell.
@@ -134,7 +135,7 @@ record Upgrade(
     if (restart.check().ignoresUnreplicated()) {
       return;
     }
-    var brokersById = OperationsClient.readBrokers(restart.check().admin(), selectedIds);
+    var brokersById = OperationsClient.readBrokers(restart.check().admin(), Set.of());
     boolean needsEveryVoter = inventory.selectIds(ProcessInventory.Node::isController).size() < 3;
     Predicate<ProcessInventory.Node> isIndispensable =
         node -> {
@@ -144,8 +145,7 @@ record Upgrade(
               : broker != null && broker.unreplicatedPartitionCount() > 0;
         };
     Set<Integer> nodeIds =
-        inventory.selectIds(
-            node -> isPending(node) && node.isActive() && isIndispensable.test(node));
+        selectPendingIds(inventory, node -> node.isActive() && isIndispensable.test(node));
     if (!nodeIds.isEmpty()) {
       throw new StartupException(
           "nodes %s cannot stop without an outage, because a partition needs all its replicas or there are fewer than three controllers ('quorumlog safe-to-stop' has the details): add redundancy, or pass --ignore-unreplicated"
@@ -153,8 +153,28 @@ record Upgrade(
     }
   }
 
-  private boolean isPending(ProcessInventory.Node node) {
-    return isSelected(node) && !node.runsRelease(target.number());
+  private NavigableSet<Integer> listPendingIds(ProcessInventory inventory) {
+    return selectPendingIds(inventory, _ -> true);
+  }
+
+  private NavigableSet<Integer> selectPendingIds(
+      ProcessInventory inventory, Predicate<ProcessInventory.Node> condition) {
+    return selectIds(
+        inventory,
+        node -> isSelected(node) && !node.runsRelease(target.number()) && condition.test(node));
+  }
+
+  /**
+   * Leaves out a broker that does not answer while another one of its node is active. Its disk has
+   * failed, so a restart does not bring it back, and it starts with its node's release.
+   */
+  private static NavigableSet<Integer> selectIds(
+      ProcessInventory inventory, Predicate<ProcessInventory.Node> condition) {
+    Set<Integer> activeIds = inventory.selectIds(ProcessInventory.Node::isActive);
+    return inventory.selectIds(
+        node ->
+            condition.test(node)
+                && (node.process() != null || !BrokerIds.sharesNode(node.nodeId(), activeIds)));
   }
 
   private boolean isSelectedBroker(ProcessInventory.Node node) {

@@ -21,7 +21,29 @@ import org.jspecify.annotations.Nullable;
 public final class DirectorySettings {
   private static final int MAX_PORT = 65_535;
 
+  /**
+   * One directory of {@code log.dirs}, and its broker.
+   *
+   * @param portOffset what the broker adds to each of the node's ports
+   */
+  public record Entry(int directoryIndex, int brokerId, String path, int portOffset) {}
+
   private DirectorySettings() {}
+
+  /** Returns all brokers of a node. A controller has one entry, with its own id. */
+  public static List<Entry> listEntries(Settings settings) {
+    int nodeId = settings.get(NodeSettings.NODE_ID);
+    int portStep = settings.get(NodeSettings.DIRECTORY_PORT_STEP);
+    return NodeSettings.getDataDirectories(settings).entrySet().stream()
+        .map(
+            entry ->
+                new Entry(
+                    entry.getKey(),
+                    BrokerIds.deriveBrokerId(nodeId, entry.getKey()),
+                    entry.getValue(),
+                    entry.getKey() * portStep))
+        .toList();
+  }
 
   public static boolean hasSeveralEntries(Settings settings) {
     return settings.get(NodeSettings.LOG_DIRS).contains(",");
@@ -29,17 +51,18 @@ public final class DirectorySettings {
 
   /** Returns the id, the directory and the ports of the broker of entry {@code directoryIndex}. */
   public static Settings deriveSettings(Settings settings, int directoryIndex) {
-    String path = NodeSettings.getDataDirectories(settings).get(directoryIndex);
-    if (path == null) {
-      throw new StartupException("log.dirs has no directory at index " + directoryIndex);
-    }
-    int portOffset = directoryIndex * settings.get(NodeSettings.DIRECTORY_PORT_STEP);
-    int brokerId = BrokerIds.deriveBrokerId(settings.get(NodeSettings.NODE_ID), directoryIndex);
+    Entry entry =
+        listEntries(settings).stream()
+            .filter(candidate -> candidate.directoryIndex() == directoryIndex)
+            .findFirst()
+            .orElseThrow(
+                () -> new StartupException("log.dirs has no directory at index " + directoryIndex));
+    int portOffset = entry.portOffset();
     HttpAddress http = settings.get(MonitoringSettings.HTTP_LISTENER);
     int httpOffset = http.firstPort() == 0 ? 0 : portOffset;
     return settings
-        .withValue(NodeSettings.NODE_ID.key(), Integer.toString(brokerId))
-        .withValue(NodeSettings.LOG_DIRS.key(), path)
+        .withValue(NodeSettings.NODE_ID.key(), Integer.toString(entry.brokerId()))
+        .withValue(NodeSettings.LOG_DIRS.key(), entry.path())
         .withValue(
             NodeSettings.LISTENERS.key(), formatListeners(getBindEndpoints(settings), portOffset))
         .withValue(
@@ -63,15 +86,14 @@ public final class DirectorySettings {
       endpoints.add(new Endpoint(http.host(), http.lastPort()));
     }
     int step = settings.get(NodeSettings.DIRECTORY_PORT_STEP);
-    Set<Integer> indexes = NodeSettings.getDataDirectories(settings).keySet();
     List<Endpoint> advertised =
         List.copyOf(settings.get(NodeSettings.ADVERTISED_LISTENERS).values());
     for (List<Endpoint> group : List.of(endpoints, advertised)) {
       Set<Integer> usedPorts = new HashSet<>();
-      for (int index : indexes) {
+      for (Entry entry : listEntries(settings)) {
         for (int port :
             group.stream()
-                .mapToInt(endpoint -> endpoint.port() + index * step)
+                .mapToInt(endpoint -> endpoint.port() + entry.portOffset())
                 .distinct()
                 .toArray()) {
           if (port > MAX_PORT || !usedPorts.add(port)) {
@@ -79,7 +101,7 @@ public final class DirectorySettings {
                 .formatted(
                     NodeSettings.DIRECTORY_PORT_STEP.key(),
                     step,
-                    index,
+                    entry.directoryIndex(),
                     port,
                     port > MAX_PORT ? "above " + MAX_PORT : "that of another directory");
           }

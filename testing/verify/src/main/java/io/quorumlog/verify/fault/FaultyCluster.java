@@ -177,7 +177,9 @@ public final class FaultyCluster {
 
   /** Deletes the data of a stopped node. */
   void wipeDisk(int nodeId) throws IOException {
-    Directories.deleteRecursively(directory.getDataDirectory(nodeId));
+    for (Path dataDirectory : directory.listDataDirectories(nodeId).values()) {
+      Directories.deleteRecursively(dataDirectory);
+    }
   }
 
   /**
@@ -186,20 +188,24 @@ public final class FaultyCluster {
    */
   void backUpDisk(int nodeId) throws IOException, InterruptedException {
     sendSignal(Signal.STOP, List.of(nodeId));
-    Programs.runProgram(
-        "",
-        "cp",
-        "-a",
-        "--sparse=always",
-        directory.getDataDirectory(nodeId).toString(),
-        getBackupDirectory(nodeId).toString());
+    for (Path dataDirectory : directory.listDataDirectories(nodeId).values()) {
+      Programs.runProgram(
+          "",
+          "cp",
+          "-a",
+          "--sparse=always",
+          dataDirectory.toString(),
+          getBackupDirectory(dataDirectory).toString());
+    }
     sendSignal(Signal.CONT, List.of(nodeId));
   }
 
   /** Replaces the data of a stopped node with its backup. */
   void rollBackDisk(int nodeId) throws IOException {
     wipeDisk(nodeId);
-    Files.move(getBackupDirectory(nodeId), directory.getDataDirectory(nodeId));
+    for (Path dataDirectory : directory.listDataDirectories(nodeId).values()) {
+      Files.move(getBackupDirectory(dataDirectory), dataDirectory);
+    }
   }
 
   /**
@@ -207,7 +213,12 @@ public final class FaultyCluster {
    * which hold its logs.
    */
   void flipBits(int nodeId, RandomGenerator random) throws IOException {
-    Path dataDirectory = directory.getDataDirectory(nodeId);
+    for (Path dataDirectory : directory.listDataDirectories(nodeId).values()) {
+      flipBits(dataDirectory, random);
+    }
+  }
+
+  private static void flipBits(Path dataDirectory, RandomGenerator random) throws IOException {
     try (Stream<Path> files = Files.walk(dataDirectory)) {
       for (Path file :
           files
@@ -325,8 +336,8 @@ public final class FaultyCluster {
     return getNodes(nodeIds).stream().map(NodeEntry::host).toList();
   }
 
-  private Path getBackupDirectory(int nodeId) {
-    return directory.getDataDirectory(nodeId).resolveSibling("backup");
+  private static Path getBackupDirectory(Path dataDirectory) {
+    return dataDirectory.resolveSibling(dataDirectory.getFileName() + "-backup");
   }
 
   private void sendSignal(Signal signal, List<Integer> nodeIds) {
