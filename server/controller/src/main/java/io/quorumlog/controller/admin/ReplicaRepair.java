@@ -1,5 +1,6 @@
 package io.quorumlog.controller.admin;
 
+import java.util.stream.Collectors;
 import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
@@ -56,7 +57,7 @@ final class ReplicaRepair {
   void applyDelta(MetadataDelta delta, long nowNanos) {
     // Standbys plan nothing, so this is where they learn that an outage has lasted until now.
     if (downSinceNanos.size() > 1
-        && BrokerIds.countNodes(listDownBrokers(delta.previousImage()))
+        && countDownNodes(delta.previousImage())
             > getMaxDownCount(delta.previousImage())) {
       downSinceNanos.replaceAll((_, _) -> nowNanos);
     }
@@ -84,7 +85,7 @@ final class ReplicaRepair {
     List<Integer> downIds = listDownBrokers(image);
     // A snapshot does not tell of brokers that were unregistered before it.
     downIds.forEach(brokerId -> downSinceNanos.putIfAbsent(brokerId, nowNanos));
-    updateSuspension(BrokerIds.countNodes(downIds), getMaxDownCount(image));
+    updateSuspension(countDownNodes(image), getMaxDownCount(image));
     for (int brokerId : isSuspended ? List.<Integer>of() : downIds) {
       if (nowNanos - downSinceNanos.getOrDefault(brokerId, nowNanos) >= delayNanos
           && image.getBrokerConfigs().getValue(brokerId, BrokerConfigs.REPAIR_ENABLED)) {
@@ -104,11 +105,11 @@ final class ReplicaRepair {
     return List.of();
   }
 
-  private void updateSuspension(int downCount, int maxDownCount) {
+  private void updateSuspension(double downCount, int maxDownCount) {
     if (downCount > maxDownCount && !isSuspended) {
       LOG.info(
           "Replica repair is suspended: {} nodes are down, and {}={} allows {}",
-          downCount,
+          (int) Math.ceil(downCount),
           TopicSettings.REPAIR_MAX_DOWN_PERCENT.key(),
           maxDownPercent,
           maxDownCount);
@@ -121,6 +122,19 @@ final class ReplicaRepair {
         BrokerIds.countNodes(
             image.getBrokers().stream().map(BrokerRegistration::brokerId).toList());
     return Math.max(1, nodeCount * maxDownPercent / 100);
+  }
+
+  /** Counts each node by the share of its brokers with replicas that are down. */
+  private static double countDownNodes(ClusterImage image) {
+    return image.listReplicaHolders().stream()
+        .collect(
+            Collectors.groupingBy(
+                BrokerIds::getNodeId,
+                Collectors.averagingInt(brokerId -> isDown(image, brokerId) ? 1 : 0)))
+        .values()
+        .stream()
+        .mapToDouble(Double::doubleValue)
+        .sum();
   }
 
   private static List<Integer> listDownBrokers(ClusterImage image) {

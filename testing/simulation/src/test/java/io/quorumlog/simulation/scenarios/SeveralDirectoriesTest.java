@@ -123,6 +123,19 @@ class SeveralDirectoriesTest {
     scenario.assertReplicasHold(values);
   }
 
+  @Test
+  void rebuildsOneFailedDiskOnEachOfTwoNodes() {
+    int secondOfNode2 = BrokerIds.deriveBrokerId(2, 1);
+    scenario.cluster.createPartition("second", List.of(SECOND_OF_NODE_1, secondOfNode2, 3));
+    scenario.cluster.createPartition("third", List.of(THIRD_OF_NODE_1, BrokerIds.deriveBrokerId(2, 2), 3));
+
+    scenario.crashAndFence(1);
+    scenario.crashAndFence(secondOfNode2);
+    scenario.runForMillis(60_000);
+
+    assertThat(scenario.cluster.getImage().listReplicaHolders()).doesNotContain(1, secondOfNode2);
+  }
+
   /** KAFKA-16297 and KAFKA-16082: either end of a move between two disks fails before its end. */
   @Test
   void keepsRecordsWhenDisksFailDuringMoveBetweenThem() {
