@@ -7,7 +7,9 @@ import org.slf4j.LoggerFactory;
 
 /** One line of the audit log, as {@code key=value} fields. No field may hold a secret. */
 public final class AuditLine {
-  private static final Logger LOG = LoggerFactory.getLogger("io.quorumlog.audit");
+  public static final String LOGGER_NAME = "io.quorumlog.audit";
+
+  private static final Logger LOG = LoggerFactory.getLogger(LOGGER_NAME);
   private static final Pattern UNQUOTED_VALUE = Pattern.compile("[\\w.:*/@,-]+");
 
   /** Clients choose most values, so a longer one is truncated. */

@@ -30,7 +30,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 record AdminRequestAudit(RequestContext context, ClusterImage image) {
   /** Bounds the line of a request that repeats keys. A topic has about 30. */
-  private static final int MAX_CONFIG_FIELD_COUNT = 64;
+  static final int MAX_CONFIG_FIELD_COUNT = 64;
 
   void logResults(AdminRequest request, List<TopicResult> results) {
     for (int index = 0; index < results.size(); index++) {

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import java.util.stream.Gatherers;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.AuditLine;
@@ -114,12 +115,15 @@ final class AlterConfigsHandler {
           .checkConfigResource(AclOperation.ALTER_CONFIGS, resource.typeId, resource.name);
       loggers.changeLevels(resource.name, resource.changes, /* validateOnly= */ true);
       if (!validateOnly) {
-        // The line comes first, because the change may disable the audit logger.
-        AdminRequestAudit.addConfigs(
-                new AuditLine("alter_log_levels", context),
-                resource.changes,
-                /* isValidated= */ true)
-            .logResult(Errors.NONE);
+        // The lines come first, because the change may disable the audit logger.
+        for (var changes :
+            resource.changes.stream()
+                .gather(Gatherers.windowFixed(AdminRequestAudit.MAX_CONFIG_FIELD_COUNT))
+                .toList()) {
+          AdminRequestAudit.addConfigs(
+                  new AuditLine("alter_log_levels", context), changes, /* isValidated= */ true)
+              .logResult(Errors.NONE);
+        }
         loggers.changeLevels(resource.name, resource.changes, /* validateOnly= */ false);
       }
       return TopicResult.SUCCESS;

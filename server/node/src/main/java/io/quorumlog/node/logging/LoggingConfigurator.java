@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * level, and {@code -Dlogback.configurationFile} replaces this configuration.
  */
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
-  private static final int QUEUE_CAPACITY = 8192;
+  private static final int QUEUE_HEAP_DIVISOR = 32;
 
   private static final Map<String, Level> DEFAULT_LEVELS =
       Map.of(
@@ -40,22 +40,9 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     if (System.getProperty("logback.configurationFile") != null) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
-    var encoder = new LayoutWrappingEncoder<ILoggingEvent>();
-    encoder.setLayout(new SingleLineLayout());
-    encoder.setCharset(StandardCharsets.UTF_8);
-    var console = new ConsoleAppender<ILoggingEvent>();
-    console.setContext(loggerContext);
-    console.setTarget("System.err");
-    console.setEncoder(encoder);
-    console.start();
-
-    // A stalled log file must not stall an event loop, so a full queue drops lines.
-    var queue = new AsyncAppender();
+    var queue =
+        new QueuedAppender(System.err, Runtime.getRuntime().maxMemory() / QUEUE_HEAP_DIVISOR);
     queue.setContext(loggerContext);
-    queue.setName("log-writer");
-    queue.setQueueSize(QUEUE_CAPACITY);
-    queue.setNeverBlock(true);
-    queue.addAppender(console);
     queue.start();
 
     loggerContext.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queue);

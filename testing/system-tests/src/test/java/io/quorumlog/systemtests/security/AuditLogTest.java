@@ -85,6 +85,27 @@ class AuditLogTest {
     }
   }
 
+  @Test
+  void logsEveryLevelOfLargeRequest() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 1, Map.of());
+        Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getBootstrapServers()))) {
+      var loggers = new ConfigResource(ConfigResource.Type.BROKER_LOGGER, "1");
+      List<AlterConfigOp> changes =
+          admin.describeConfigs(List.of(loggers)).all().get().get(loggers).entries().stream()
+              .limit(65)
+              .map(entry -> new ConfigEntry(entry.name(), "INFO"))
+              .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+              .toList();
+
+      admin.incrementalAlterConfigs(Map.of(loggers, changes)).all().get();
+
+      String lastField = "set=\"%s=INFO\"".formatted(changes.get(64).configEntry().name());
+      Clients.waitUntil(
+          "the last level is logged",
+          () -> Files.readString(cluster.getDirectory().getLogFile(1)).contains(lastField));
+    }
+  }
+
   private static void changeTopicAndGroup(TemporaryCluster cluster, Admin admin) throws Exception {
     List<NewTopic> topics = List.of(new NewTopic("orders", 1, (short) 1));
     admin.createTopics(topics, new CreateTopicsOptions().validateOnly(true)).all().get();
