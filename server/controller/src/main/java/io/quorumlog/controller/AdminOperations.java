@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.metadata.ClusterImage;
@@ -29,6 +30,9 @@ public interface AdminOperations {
    * or none. Called periodically.
    */
   List<MetadataRecord> planInternalTopics(ClusterImage image);
+
+  /** Follows the configuration file, also on a standby. */
+  void handleConfigReload(Settings settings);
 
   /** Called when this controller becomes active, with the counters of the committed image. */
   void handleActivation(PlacementLoad committedLoad);

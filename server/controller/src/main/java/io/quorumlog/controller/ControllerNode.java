@@ -200,6 +200,11 @@ public final class ControllerNode implements Node {
   }
 
   @Override
+  public void handleConfigReload(Settings settings) {
+    context.loop().execute(() -> context.adminOperations().handleConfigReload(settings));
+  }
+
+  @Override
   public void shutDown(Runnable onStopped) {
     context.loop().execute(() -> context.voter().shutDown(onStopped));
   }

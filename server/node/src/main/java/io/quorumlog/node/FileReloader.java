@@ -78,6 +78,7 @@ final class FileReloader {
     runReload(runtime, "the configuration file", this::reloadConfigFile);
     if (!settings.equals(previous)) {
       reloadedSubjects.clear();
+      node.node().handleConfigReload(settings);
     }
     runReload(
         runtime,

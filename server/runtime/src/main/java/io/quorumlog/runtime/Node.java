@@ -10,6 +10,9 @@ public interface Node {
    */
   void shutDown(Runnable onStopped);
 
+  /** Called on any thread with the changed, valid contents of the configuration file. */
+  default void handleConfigReload(Settings settings) {}
+
   /** Called on any thread once the TLS keys of {@code settings} apply to new connections. */
   default void handleTlsReload(Settings settings) {}
 }

@@ -42,17 +42,23 @@ final class ConfiguredTopicDefaults {
       Stream.concat(TopicDefaults.SETTINGS.stream(), Stream.of(RETENTION_HOURS, RETENTION_MINUTES))
           .toList();
 
-  private final Map<String, String> values = new TreeMap<>();
+  private final Map<String, String> initialValues;
+
+  /** Those of {@link #initialValues} that the file still has. */
+  private Map<String, String> values;
 
   ConfiguredTopicDefaults(Settings settings) {
-    putRetention(settings, RETENTION_HOURS, TimeUnit.HOURS);
-    putRetention(settings, RETENTION_MINUTES, TimeUnit.MINUTES);
-    for (Setting<?> setting : TopicDefaults.SETTINGS) {
-      String value = settings.values().get(setting.key());
-      if (value != null) {
-        values.put(setting.key(), value.strip());
-      }
-    }
+    initialValues = parseValues(settings);
+    values = initialValues;
+  }
+
+  /**
+   * Withdraws the values that {@code settings} no longer has. Another controller may have stored
+   * the new ones since its restart, and a failover must not undo that.
+   */
+  void handleConfigReload(Settings settings) {
+    values = parseValues(settings);
+    values.entrySet().retainAll(initialValues.entrySet());
   }
 
   /** Returns no records if {@code image} has the configured values. */
@@ -68,7 +74,21 @@ final class ConfiguredTopicDefaults {
     return List.of(new MetadataRecord.SetBrokerConfig(BrokerConfigs.CONTROLLER_FILE, updated));
   }
 
-  private void putRetention(Settings settings, Setting<Integer> setting, TimeUnit unit) {
+  private static Map<String, String> parseValues(Settings settings) {
+    Map<String, String> values = new TreeMap<>();
+    putRetention(values, settings, RETENTION_HOURS, TimeUnit.HOURS);
+    putRetention(values, settings, RETENTION_MINUTES, TimeUnit.MINUTES);
+    for (Setting<?> setting : TopicDefaults.SETTINGS) {
+      String value = settings.values().get(setting.key());
+      if (value != null) {
+        values.put(setting.key(), value.strip());
+      }
+    }
+    return values;
+  }
+
+  private static void putRetention(
+      Map<String, String> values, Settings settings, Setting<Integer> setting, TimeUnit unit) {
     if (settings.values().containsKey(setting.key())) {
       values.put(RETENTION_KEY, Long.toString(Math.max(-1, unit.toMillis(settings.get(setting)))));
     }

@@ -193,6 +193,11 @@ public final class TopicAdministration implements AdminOperations {
   }
 
   @Override
+  public void handleConfigReload(Settings settings) {
+    configuredDefaults.handleConfigReload(settings);
+  }
+
+  @Override
   public void handleActivation(PlacementLoad committedLoad) {
     placer.replaceLoad(committedLoad);
   }
