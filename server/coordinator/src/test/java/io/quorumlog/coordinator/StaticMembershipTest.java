@@ -66,6 +66,24 @@ class StaticMembershipTest {
     assertThat(successor.sendHeartbeat()).isEqualTo(Errors.FENCED_INSTANCE_ID);
   }
 
+  @Test
+  void delayedJoinOfConsumerDoesNotReleaseItsOwnPartitions() {
+    long oldConnectionNanos = fixture.openConnection();
+    fixture.runForMillis(100);
+    var consumer = new ConsumerClient(fixture, "member");
+    var abandonedAttempt = new ConsumerClient(fixture, "member");
+    consumer.groupId = "other";
+    abandonedAttempt.groupId = "other";
+    ConsumerClient.convergeGroup(List.of(consumer));
+
+    fixture.connectionOpenNanos = oldConnectionNanos;
+    var delayedJoin = abandonedAttempt.startHeartbeat();
+    fixture.connectionOpenNanos = null;
+
+    assertThat(consumer.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(delayedJoin.isConnected()).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "false,false,true",

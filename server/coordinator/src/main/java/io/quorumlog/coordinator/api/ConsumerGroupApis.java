@@ -145,9 +145,16 @@ public final class ConsumerGroupApis {
     }
   }
 
-  /** Ends {@code request} and returns true if it might replace the sender's classic successor. */
+  /**
+   * Ends {@code request} and returns true if it might undo a later join of its sender, or replace
+   * the sender's classic successor.
+   */
   private static boolean refusePredecessorJoin(
       @Nullable Group group, ConsumerGroupHeartbeatRequestData request, RequestContext context) {
+    if (group instanceof ConsumerGroup consumers
+        && consumers.closeAbandonedJoin(request.memberId(), context)) {
+      return true;
+    }
     Group.InstanceOwner owner = group == null ? null : group.findClassicOwner(request.instanceId());
     if (owner == null) {
       return false;

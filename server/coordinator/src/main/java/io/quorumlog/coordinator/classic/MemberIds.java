@@ -27,7 +27,7 @@ public final class MemberIds {
   }
 
   /**
-   * Closes the connection of a request that would replace a static member, and returns true, if
+   * Closes the connection of a request that would replace a member, and returns true, if
    * that member joined on a newer one, opened at {@code memberConnectionNanos}. The request may be
    * from a process that has ended, and the fencing would stop its successor. A live client
    * reconnects.
@@ -36,7 +36,7 @@ public final class MemberIds {
     if (context.getConnectionOpenNanos() >= memberConnectionNanos) {
       return false;
     }
-    context.closeConnection("a member with its group.instance.id has joined on a newer connection");
+    context.closeConnection("the member that it would replace has joined on a newer connection");
     return true;
   }
 

@@ -86,6 +86,15 @@ public final class ConsumerGroup extends Group {
             callback.accept(error == Errors.NONE ? response : createError(error, error.message())));
   }
 
+  /**
+   * Closes the connection of a join, and returns true, if {@code memberId} has joined on a newer
+   * one. That join would release the partitions that the member consumes.
+   */
+  public boolean closeAbandonedJoin(String memberId, RequestContext context) {
+    return roster.getMember(memberId) != null
+        && MemberIds.closeOlderConnection(context, lifecycle.getJoinConnectionNanos(memberId));
+  }
+
   public ClassicProtocolHandler getClassicMembers() {
     return new ClassicMembers(this, host, roster, target, lifecycle);
   }
