@@ -1,6 +1,5 @@
 package io.quorumlog.broker.admin;
 
-import java.util.stream.Gatherers;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.AuditLine;
@@ -15,6 +14,7 @@ import io.quorumlog.protocol.admin.TopicResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;

@@ -1,6 +1,5 @@
 package io.quorumlog.controller.admin;
 
-import java.util.stream.Collectors;
 import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,8 +57,7 @@ final class ReplicaRepair {
   void applyDelta(MetadataDelta delta, long nowNanos) {
     // Standbys plan nothing, so this is where they learn that an outage has lasted until now.
     if (downSinceNanos.size() > 1
-        && countDownNodes(delta.previousImage())
-            > getMaxDownCount(delta.previousImage())) {
+        && countDownNodes(delta.previousImage()) > getMaxDownCount(delta.previousImage())) {
       downSinceNanos.replaceAll((_, _) -> nowNanos);
     }
     for (int brokerId : delta.changedBrokerIds()) {

@@ -2,6 +2,7 @@ package io.quorumlog.controller.balancer;
 
 import io.quorumlog.common.BrokerIds;
 import io.quorumlog.controller.leadership.ReplicaChanges;
+import io.quorumlog.controller.placement.FailureDomains;
 import io.quorumlog.controller.placement.PartitionMove;
 import io.quorumlog.controller.placement.ReplicaCapacity;
 import io.quorumlog.controller.placement.ReplicaPlacer;
@@ -40,6 +41,9 @@ public final class MoveStarts {
           && !image.getFullBrokerIds().contains(move.replicas()[0])
           && Arrays.equals(state.replicas(), move.previousReplicas())
           && BrokerIds.countNodes(IntList.of(move.replicas())) == move.replicas().length
+          && FailureDomains.keepsDomains(image, state.replicas(), move.replicas())
+          && state.replicas().length + move.listReceiverIds().length
+              <= PartitionState.MAX_REPLICA_COUNT
           && Arrays.stream(move.listReceiverIds())
               .allMatch(
                   brokerId ->

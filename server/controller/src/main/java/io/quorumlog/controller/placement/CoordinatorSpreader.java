@@ -5,7 +5,6 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -54,21 +53,20 @@ public final class CoordinatorSpreader {
     for (int index = 0; index < topic.getPartitionCount(); index++) {
       int[] replicas = topic.getPartition(index).replicas();
       offsetsLoad.countPartition(replicas, -1);
-      List<LedCopyset> candidates =
+      LedCopyset best =
           activeBrokers.stream()
               .flatMap(broker -> copysets.listCopysets(broker.brokerId(), replicas.length).stream())
-              .toList();
+              .filter(copyset -> countReplicas(copyset) < countReplicas(replicas))
+              .filter(
+                  copyset -> FailureDomains.keepsDomains(image, replicas, copyset.listMembers()))
+              .min(
+                  Comparator.<LedCopyset>comparingInt(this::countReplicas)
+                      .thenComparingInt(copyset -> offsetsLoad.getLeaderCount(copyset.leaderId)))
+              .orElse(null);
       int[] target = replicas;
-      if (!candidates.isEmpty()) {
-        LedCopyset best =
-            Collections.min(
-                candidates,
-                Comparator.<LedCopyset>comparingInt(this::countReplicas)
-                    .thenComparingInt(copyset -> offsetsLoad.getLeaderCount(copyset.leaderId)));
-        if (countReplicas(best) < countReplicas(replicas)) {
-          target = best.placePartition();
-          moves.add(new PartitionMove(index, replicas, target, rates.sizeBytes()[index]));
-        }
+      if (best != null) {
+        target = best.placePartition();
+        moves.add(new PartitionMove(index, replicas, target, rates.sizeBytes()[index]));
       }
       offsetsLoad.countPartition(target, 1);
     }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The copysets of each broker, which are built for a replication factor at its first use. */
 final class Copysets {
@@ -23,6 +24,10 @@ final class Copysets {
     LedCopyset(int leaderId, int[] members) {
       this.leaderId = leaderId;
       this.followerIds = Arrays.stream(members).filter(brokerId -> brokerId != leaderId).toArray();
+    }
+
+    int[] listMembers() {
+      return IntStream.concat(IntStream.of(leaderId), Arrays.stream(followerIds)).toArray();
     }
 
     /** Returns the replicas of one more partition. The followers take turns at being second. */

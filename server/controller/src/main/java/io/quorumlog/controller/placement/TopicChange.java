@@ -8,13 +8,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -138,9 +135,7 @@ final class TopicChange {
    */
   private boolean canMove(int partitionIndex, LedCopyset copyset) {
     int[] previous = topic.replicas[partitionIndex];
-    int[] members =
-        IntStream.concat(IntStream.of(copyset.leaderId), Arrays.stream(copyset.followerIds))
-            .toArray();
+    int[] members = copyset.listMembers();
     int addedCount = 0;
     for (int brokerId : members) {
       if (!hasReplica(previous, brokerId)) {
@@ -154,18 +149,10 @@ final class TopicChange {
       }
     }
     return previous.length + addedCount <= PartitionState.MAX_REPLICA_COUNT
-        && countDomains(members, BrokerLocation::rack)
-            >= countDomains(previous, BrokerLocation::rack)
-        && countDomains(members, BrokerLocation::host)
-            >= countDomains(previous, BrokerLocation::host);
-  }
-
-  private int countDomains(int[] brokerIds, Function<BrokerLocation, String> domain) {
-    Set<String> domains = new HashSet<>();
-    for (int brokerId : brokerIds) {
-      domains.add(domain.apply(model.getBroker(brokerId).location));
-    }
-    return domains.size();
+        && FailureDomains.keepsCount(
+            previous, members, model::getBroker, broker -> broker.location.rack())
+        && FailureDomains.keepsCount(
+            previous, members, model::getBroker, broker -> broker.location.host());
   }
 
   private double sumOverFollowers(LedCopyset copyset, ToDoubleFunction<BrokerModel> measure) {

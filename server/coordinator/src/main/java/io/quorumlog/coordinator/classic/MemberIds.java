@@ -27,10 +27,9 @@ public final class MemberIds {
   }
 
   /**
-   * Closes the connection of a request that would replace a member, and returns true, if
-   * that member joined on a newer one, opened at {@code memberConnectionNanos}. The request may be
-   * from a process that has ended, and the fencing would stop its successor. A live client
-   * reconnects.
+   * Closes the connection of a request that would replace a member, and returns true, if that
+   * member joined on a newer one, opened at {@code memberConnectionNanos}. The request may be from
+   * a process that has ended, and the fencing would stop its successor. A live client reconnects.
    */
   public static boolean closeOlderConnection(RequestContext context, long memberConnectionNanos) {
     if (context.getConnectionOpenNanos() >= memberConnectionNanos) {

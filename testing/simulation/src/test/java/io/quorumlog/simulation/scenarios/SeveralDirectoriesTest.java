@@ -127,7 +127,8 @@ class SeveralDirectoriesTest {
   void rebuildsOneFailedDiskOnEachOfTwoNodes() {
     int secondOfNode2 = BrokerIds.deriveBrokerId(2, 1);
     scenario.cluster.createPartition("second", List.of(SECOND_OF_NODE_1, secondOfNode2, 3));
-    scenario.cluster.createPartition("third", List.of(THIRD_OF_NODE_1, BrokerIds.deriveBrokerId(2, 2), 3));
+    scenario.cluster.createPartition(
+        "third", List.of(THIRD_OF_NODE_1, BrokerIds.deriveBrokerId(2, 2), 3));
 
     scenario.crashAndFence(1);
     scenario.crashAndFence(secondOfNode2);
