@@ -30,3 +30,7 @@ A new producer id leaves the old one's open transactions without any marker. `Or
 ## A marker says what it commits
 
 At level 9 a commit's call names the epoch of its batches. That tells the two protocols apart, and shows that the transaction began when every leader wrote the previous marker.
+
+## Checks
+
+`spec/orphans.pml` passes. It fails without the new producer id, without fencing running producers, without asking the coordinator, and without checking the open transaction again after the answer.

@@ -27,7 +27,7 @@ Replay read only batch headers, which lack a marker's outcome. A copy in an unus
 | The last marker of every producer, until it expires | Not built. Flink uses a producer id for each checkpoint, so this state would have to spill, and each marker could wait for the disk. |
 | The last markers of 64 producers, and a repeated marker where one may be forgotten | Built. It needs no clock. A partition with more producers gets up to one more marker per transaction. |
 
-A first design also decided from those 64 markers whether one had overtaken a verification. With 1,000 markers a second they cover 64 ms, so a slow coordinator would have caused endless retries.
+They are [now four](bugs/recent-markers-exhausted-heap.md). A first design also decided from those 64 markers whether one had overtaken a verification. With 1,000 markers a second they cover 64 ms, so a slow coordinator would have caused endless retries.
 The leader now records markers in the pending verification.
 Repeating the marker only where none is known is not enough, because an even older one may have arrived since. `spec/markers.pml` fails for that rule, and for each of the other two omissions.
 

@@ -108,6 +108,12 @@ public final class FeatureLevels {
    */
   public static final int TRANSACTION_RECOVERY = 9;
 
+  /** The lowest level at which no leader relies on a replica to remember 64 producers' markers. */
+  public static final int FEW_RECENT_MARKERS = 9;
+
+  /** The lowest level at which a broker tells its peers how full its transaction memory is. */
+  public static final int REPORTS_TRANSACTION_LOAD = 9;
+
   /**
    * The lowest level at which this release runs. It reads the data of the lower levels, and its
    * first active controller raises such a cluster to this level after {@code quorumlog convert}.

@@ -3,6 +3,7 @@ package io.quorumlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
@@ -18,9 +19,12 @@ import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.state.RecentMarkers;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +41,8 @@ class TransactionAdmissionTest {
   private PartitionId partition = cluster.createPartition(1, 2, 3);
   private final ArrayDeque<ObjIntConsumer<Errors>> verifications = new ArrayDeque<>();
   private int leaderId = 1;
-  private short producerEpoch;
+  private long producerId = PRODUCER_ID;
+ private short producerEpoch;
   private @Nullable Short committedEpoch;
 
   /** Whether batches get no additional marker, as under a leader of release 0.7.0. */
@@ -107,8 +112,47 @@ class TransactionAdmissionTest {
     openTransaction(sequence, sequence + 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void newTransactionWaitsWhileOpenOnesFillTheMemoryOfAReplica(int smallBrokerId) {
+    cluster = new TestCluster(1, 3, Map.of());
+    cluster.getMachine(smallBrokerId).setMemoryBudget(new MemoryBudget(2 << 20, 128 << 20));
+    cluster.restartBroker(smallBrokerId);
+    partition = cluster.createPartition(1, 2, 3);
+    List<Long> openIds = new ArrayList<>();
+    Errors error = Errors.NONE;
+    for (; error == Errors.NONE && openIds.size() < 1000; producerId++) {
+      openIds.add(producerId);
+      Pending<Errors> append = startAppend(0);
+      if (!append.isDone()) {
+        answerVerification(Errors.NONE, 1);
+      }
+      error = append.waitForResult();
+    }
+    assertThat(error).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+
+    openIds.forEach(openId -> writeMarker(openId, 1, true));
+    cluster.runMillis(200);
+    openTransaction(0, 1);
+  }
+
   @Test
-  void refusesBatchThatItsCoordinatorDoesNotKnow() {
+  void clockThatIsAheadDoesNotDateAMarker() {
+    cluster.getMachine(1).getClock().jumpWallClock(Duration.ofDays(365));
+    cluster.runMillis(2000);
+
+    writeMarker(PRODUCER_ID, 1, true);
+
+    long nowMillis = cluster.getBroker(2).loop().getWallClockMillis();
+    ByteBuf marker = Unpooled.buffer();
+    cluster.<Boolean>callReplica(1, partition, (_, pending) -> getLog().readFromDisk(0, 1, 1000, slice -> {
+      Objects.requireNonNull(slice).writeTo(marker);
+      pending.complete(true);
+    })).waitForResult();
+    assertThat(marker.getLong(BatchHeader.MAX_TIMESTAMP)).isBetween(nowMillis - 1000, nowMillis + 1000);
+  }
+
+  @Test void refusesBatchThatItsCoordinatorDoesNotKnow() {
     Pending<Errors> append = startAppend(0);
     answerVerification(Errors.INVALID_TXN_STATE, 0);
 
@@ -323,7 +367,7 @@ class TransactionAdmissionTest {
 
   private Pending<Errors> startAppend(int baseSequence) {
     ByteBuf batch =
-        TestBatches.createBatch(1, PRODUCER_ID, baseSequence, 1, 0)
+        TestBatches.createBatch(1, producerId, baseSequence, 1, 0)
             .setShort(BatchHeader.ATTRIBUTES, BatchHeader.TRANSACTIONAL_FLAG)
             .setShort(BatchHeader.PRODUCER_EPOCH, producerEpoch);
     batch.setInt(BatchHeader.CRC, BatchHeader.computeChecksum(batch, 0));

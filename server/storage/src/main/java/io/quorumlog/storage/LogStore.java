@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * position. A write or sync error halts the node.
  */
 public interface LogStore {
+  /** Open transactions need memory beyond the limit in order to end without an abort. */
+  int MAX_TRANSACTION_LOAD_PERCENT = 200;
+
   /** Returns the log of {@code partitionId}. An absent log is created empty, with no I/O. */
   PartitionLog openLog(PartitionId partitionId);
 
@@ -81,8 +84,14 @@ public interface LogStore {
    */
   boolean isAcceptingNewProducers();
 
-  /** Returns false while the open and aborted transactions of all logs exceed their memory. */
+  /**
+   * Returns false while the aborted transactions of all logs fill their memory, or {@link
+   * #getTransactionLoadPercent} is at its maximum.
+   */
   boolean isAcceptingTransactions();
+
+  /** Returns how much of that memory the open and aborted transactions take, up to the maximum. */
+  int getTransactionLoadPercent();
 
   /** Returns whether free space is below the reserve, so that producers must be refused. */
   boolean isDiskNearlyFull();

@@ -223,10 +223,15 @@ public sealed interface ControlMessage {
   @WireTag(14)
   record ShutdownNotice() implements ControlMessage {}
 
-  /** From any peer, outside a session: a change of whether it has memory for more transactions. */
+  /**
+   * From any peer, outside a session: a change of whether it has memory for more transactions.
+   *
+   * @param loadPercent its {@link io.quorumlog.storage.LogStore#getTransactionLoadPercent}, or 0
+   *     below 100
+   */
   @WireTag(50)
   @Since(FeatureLevels.REPORTS_TRANSACTION_CAPACITY)
-  record TransactionCapacity(boolean isAccepting) implements ControlMessage {}
+  record TransactionCapacity(boolean isAccepting, @Since(value = FeatureLevels.REPORTS_TRANSACTION_LOAD, ignorable = true) int loadPercent) implements ControlMessage {}
 
   /** From any peer, outside a session: the brokers that are fenced at {@code metadataOffset}. */
   @WireTag(20)

@@ -81,8 +81,8 @@ public final class PeerLink {
   private long peerWalPosition;
   private int peerPressureGrade;
 
-  private boolean isPeerAcceptingTransactions = true;
-  private boolean hasReportedTransactionLimit;
+  private ControlMessage.TransactionCapacity peerCapacity = new ControlMessage.TransactionCapacity(true, 0);
+  private ControlMessage.TransactionCapacity reportedCapacity = peerCapacity;
 
   PeerLink(
       ReplicationEnvironment environment,
@@ -190,15 +190,16 @@ public final class PeerLink {
   }
 
   public boolean isPeerAcceptingTransactions() {
-    return isPeerAcceptingTransactions;
-  }
+    return peerCapacity.isAccepting(); }
+
+  public int getPeerTransactionLoadPercent() { return peerCapacity.loadPercent(); }
 
   private void reportTransactionCapacity() {
-    boolean isAtLimit = !environment.store().isAcceptingTransactions();
-    if (isAtLimit != hasReportedTransactionLimit
+    int loadPercent = environment.store().getTransactionLoadPercent();
+    var capacity = new ControlMessage.TransactionCapacity(environment.store().isAcceptingTransactions(), loadPercent < 100 ? 0 : loadPercent);
+    if (!capacity.equals(reportedCapacity)
         && connection.getFeatureLevel() >= FeatureLevels.REPORTS_TRANSACTION_CAPACITY) {
-      hasReportedTransactionLimit = isAtLimit;
-      sendControl(new ControlMessage.TransactionCapacity(!isAtLimit));
+      reportedCapacity = capacity; sendControl(capacity);
     }
   }
 
@@ -340,8 +341,7 @@ public final class PeerLink {
       case ControlMessage.RangeData data -> listener.handleRangeData(peer, data);
       case ControlMessage.CompactionQuery query -> listener.handleCompactionQuery(this, query);
       case ControlMessage.CompactionAck ack -> listener.handleCompactionAck(peer, ack);
-      case ControlMessage.TransactionCapacity(boolean isAccepting) ->
-          isPeerAcceptingTransactions = isAccepting;
+      case ControlMessage.TransactionCapacity capacity -> peerCapacity = capacity;
       case ControlMessage.ShutdownNotice _ -> peer.handleShutdownNotice();
       case ControlMessage.FencingNotice notice -> peer.handleFencingNotice(notice);
       case ControlMessage.DeletionNotice notice -> listener.handleDeletionNotice(notice);

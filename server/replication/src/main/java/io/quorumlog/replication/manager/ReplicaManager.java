@@ -31,6 +31,7 @@ import io.quorumlog.replication.partition.PartitionReplica;
 import io.quorumlog.replication.partition.PartitionServices;
 import io.quorumlog.replication.partition.RepairBudgets;
 import io.quorumlog.replication.partition.TakeoverLog;
+import io.quorumlog.replication.partition.TransactionThrottle;
 import io.quorumlog.replication.retention.CompactionAgreement;
 import io.quorumlog.replication.retention.CompactionSweep;
 import io.quorumlog.replication.retention.RetentionClock;
@@ -125,8 +126,7 @@ public final class ReplicaManager implements Replicas {
             new IsrProposer(environment, peers),
             confirmations,
             new DivergedRecords(runtime, loop, metadata),
-            new HeldBatches(runtime.getMemoryBudget()),
-            () -> getAppendTimeMillis(loop.getWallClockMillis()),
+            new HeldBatches(runtime.getMemoryBudget()), new TransactionThrottle(), () -> retentionClock.getMarkerTimeMillis(peers),
             repairBudgets,
             new TakeoverLog(loop),
             isolation::mayBeOutdated,

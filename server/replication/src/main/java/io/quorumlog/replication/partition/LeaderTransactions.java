@@ -6,6 +6,7 @@ import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.LogStore;
 import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;
 import java.util.ArrayList;
@@ -101,7 +102,9 @@ final class LeaderTransactions {
           || admitAfterUncleanElection(open, batch, callback);
     }
     Verification verification = verificationsByProducerId.remove(producerId);
-    if (!log.isAcceptingTransactions() || !areFollowersAcceptingTransactions()) {
+    int loadPercent = findMaxLoadPercent();
+    // At the maximum load, the open transactions will make room.
+    if (loadPercent < LogStore.MAX_TRANSACTION_LOAD_PERCENT && (!log.isAcceptingTransactions() || !areFollowersAcceptingTransactions())) {
       services.environment().runtime().countEvent("replication.transaction_limit");
       return refuseBatch(callback, Errors.POLICY_VIOLATION);
     }
@@ -117,8 +120,11 @@ final class LeaderTransactions {
     if (!verification.follows(lastMarker)) {
       return refuseBatch(callback, Errors.NOT_ENOUGH_REPLICAS);
     }
-    repeatPreviousMarker(
-        producerId, verification, lastMarker, !callback.restartsSequencePerTransaction());
+    if (!services.transactionThrottle().admitTransaction(producerId, verification.transactionNumber, loadPercent, services.environment().loop().getNanos())) {
+      services.environment().runtime().countEvent("replication.transaction_throttled");
+      return refuseBatch(callback, Errors.NOT_ENOUGH_REPLICAS);
+    }
+    repeatPreviousMarker( producerId, verification, lastMarker, !callback.restartsSequencePerTransaction());
     return true;
   }
 
@@ -278,6 +284,17 @@ final class LeaderTransactions {
       }
     }
     return true;
+  }
+
+  private int findMaxLoadPercent() {
+    int loadPercent = services.environment().store().getTransactionLoadPercent();
+    for (FollowerProgress follower : leader.getFollowers()) {
+      PeerLink link = follower.getPeer().getLink();
+      if (link != null) {
+        loadPercent = Math.max(loadPercent, link.getPeerTransactionLoadPercent());
+      }
+    }
+    return loadPercent;
   }
 
   private void startVerification(ByteBuf batch, Replica.AppendCallback callback) {

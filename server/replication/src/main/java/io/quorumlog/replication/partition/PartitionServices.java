@@ -29,7 +29,7 @@ public record PartitionServices(
     IsrProposer proposer,
     LeadershipConfirmations confirmations,
     DivergedRecords divergedRecords,
-    HeldBatches heldBatches,
+    HeldBatches heldBatches, TransactionThrottle transactionThrottle,
     LongSupplier appendClock,
     RepairBudgets repairBudgets,
     TakeoverLog takeovers,

@@ -115,6 +115,14 @@ public final class RetentionClock {
     return Math.max(appendMillis, Math.min(limitMillis, extrapolateMillis(lowerReading)));
   }
 
+  /**
+   * Returns the timestamp for a marker: the time that most of all clocks have reached. One in the
+   * future would stop retention and compaction, and an early one removes no record before it.
+   */
+  public long getMarkerTimeMillis(Peers peers) {
+    return findMajorityMillis(estimateAllClocks(loop.getWallClockMillis(), peers));
+  }
+
   public ClockRange getRange(Peers peers) {
     long confirmedMillis = getConfirmedMillis(peers);
     return confirmedMillis == UNKNOWN

@@ -278,7 +278,8 @@ final class CheckpointWriter {
       SkippedData.@Nullable WalSuffix skippedSuffix)
       throws IOException {
     SortedMap<PartitionId, LogState> logs = new TreeMap<>(state.logs);
-    long cutoffMillis = nowMillis - producerExpirationMillis;
+    // A producer file holds parts of all logs.
+    long cutoffMillis = logs.values().stream().mapToLong(log -> log.getExpiryTimeMillis(nowMillis)).min().orElse(nowMillis) - producerExpirationMillis;
     Set<PartitionId> partitionsWithExpiry = new HashSet<>();
     logs.forEach(
         (partitionId, log) -> {

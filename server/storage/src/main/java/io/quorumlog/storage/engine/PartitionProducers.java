@@ -107,9 +107,7 @@ final class PartitionProducers {
       Set<Long> differentBatchOffsets,
       Consumer<SequenceCheck> callback) {
     int plannedRemovalCount = removalCount;
-    lookup.findProducer(
-        partitionId,
-        state.spill,
+    lookup.findProducer( partitionId, state,
         producerId,
         createLossHandler(),
         spilled -> {

@@ -32,7 +32,7 @@ final class ProducerListing {
       Consumer<@Nullable List<ActiveProducer>> callback) {
     this.lookup = lookup;
     this.producers = producers;
-    this.scan = lookup.openScan(partitionId, state.spill, Long.MAX_VALUE);
+    this.scan = lookup.openScan(partitionId, state, Long.MAX_VALUE);
     this.callback = callback;
     openTransactions.forEach(open -> openByProducerId.put(open.producerId(), open));
     state.producers.forEachHistory(this::addPart);

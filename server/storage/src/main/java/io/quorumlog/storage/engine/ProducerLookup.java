@@ -12,6 +12,7 @@ import io.quorumlog.storage.producer.ProducerFileSet;
 import io.quorumlog.storage.producer.ProducerScan;
 import io.quorumlog.storage.producer.SpilledProducers;
 import io.quorumlog.storage.segment.SegmentReader;
+import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.StoredProducer;
 import java.io.IOException;
@@ -73,15 +74,14 @@ final class ProducerLookup {
    * that may be incomplete, because both copies of a file are damaged.
    */
   void findProducer(
-      PartitionId partitionId,
-      SpillState spill,
-      long producerId,
+      PartitionId partitionId, LogState state, long producerId,
       Runnable onLoss,
       Consumer<Optional<StoredProducer>> onFound,
       Consumer<IOException> onFailure) {
     runtime.countEvent("storage.producer_lookup");
     List<ProducerFile> files = spilled.files();
-    long cutoffMillis = clock.getMillis() - expirationMillis;
+    SpillState spill = state.spill;
+ long cutoffMillis = computeCutoffMillis(state);
     submitRead(
         reader ->
             Optional.ofNullable(
@@ -92,12 +92,13 @@ final class ProducerLookup {
   }
 
   /** Starts a scan of the current files, which are not deleted before {@link #closeScan}. */
-  ProducerScan openScan(PartitionId partitionId, SpillState spill, long endOffset) {
+  ProducerScan openScan(PartitionId partitionId, LogState state, long endOffset) {
     var scan =
         new ProducerScan(
-            spilled.files(), partitionId, spill, endOffset, clock.getMillis() - expirationMillis);
-    openScans.add(scan);
-    return scan;
+            spilled.files(), partitionId, state.spill, endOffset, computeCutoffMillis(state)); openScans.add(scan); return scan; }
+
+  private long computeCutoffMillis(LogState state) {
+    return state.getExpiryTimeMillis(clock.getMillis()) - expirationMillis;
   }
 
   /** Runs one step of {@code scan}. The callbacks are those of {@link #findProducer}. */

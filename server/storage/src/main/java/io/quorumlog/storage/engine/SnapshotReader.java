@@ -42,7 +42,7 @@ final class SnapshotReader implements StateSnapshot {
     this.state = state;
     this.offset = offset;
     this.nowMillis = store.getClock().getMillis();
-    this.scan = lookup.openScan(partitionId, state.spill, offset);
+    this.scan = lookup.openScan(partitionId, state, offset);
     this.lossHandler = producers.createLossHandler();
     this.hasLostProducers = state.hasLostProducers();
     captureProducers();

@@ -68,7 +68,9 @@ final class WalPartitionLog implements PartitionLog {
   private long loggedHighWatermark;
 
   /** What this log has added to the store's {@link TransactionMemory}. */
-  private long transactionBytes;
+  private long openTransactionBytes;
+
+  private long abortedTransactionBytes;
 
   /** Whether the store will call {@link #appendHighWatermark}. */
   private boolean isHighWatermarkPending;
@@ -692,11 +694,14 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   private void measureTransactions() {
-    if (state.transactions != null || transactionBytes != 0) {
+    if (state.transactions != null || openTransactionBytes + abortedTransactionBytes != 0) {
       state.removeObsoleteTransactions();
-      long sizeBytes = state.transactions == null ? 0 : state.transactions.getMemoryBytes();
-      store.getTransactionMemory().addBytes(sizeBytes - transactionBytes);
-      transactionBytes = sizeBytes;
+      state.removeExcessMarkers(store.getFeatureLevel());
+      long openBytes = state.transactions == null ? 0 : state.transactions.getOpenBytes();
+      long abortedBytes = state.transactions == null ? 0 : state.transactions.getAbortedBytes();
+      store.getTransactionMemory().addBytes(openBytes - openTransactionBytes, abortedBytes - abortedTransactionBytes);
+      openTransactionBytes = openBytes;
+      abortedTransactionBytes = abortedBytes;
     }
   }
 

@@ -9,6 +9,7 @@ import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.OffsetRange;
+import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.PartitionLog.Damage;
 import io.quorumlog.storage.ReadableLog;
@@ -253,6 +254,22 @@ public final class LogState {
       transactions.removeAbortedBefore(
           Math.max(startOffset, Math.min(endOffset, getTombstoneHorizon())));
     }
+  }
+
+  /** See {@link RecentMarkers#removeExcessMarkers}. */
+  public void removeExcessMarkers(int featureLevel) {
+    if (transactions != null) {
+      transactions.removeExcessMarkers(highWatermark, featureLevel);
+    }
+  }
+
+  /**
+   * Returns the time as of which idle producers expire. It stands still while a transaction is
+   * open, because that can continue only with its producer's sequence.
+   */
+  public long getExpiryTimeMillis(long nowMillis) {
+    OpenTransaction oldest = transactions == null ? null : transactions.findOldestOpenTransaction();
+    return oldest == null ? nowMillis : Math.min(nowMillis, oldest.openMillis());
   }
 
   /** See {@link PartitionLog#hasLostProducers}. */

@@ -1,5 +1,6 @@
 package io.quorumlog.storage.state;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.TransactionMarker;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,16 +9,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log's uncommitted markers, and the last committed one of each of its latest {@link
  * #PRODUCER_COUNT} producers. Some applications use a new producer id for each transaction, so the
- * markers of all producers would grow without a bound.
+ * markers of all producers would grow without a bound. Every replica can hold that many, so they
+ * must fit in the heap that its admission reserves.
  */
 public final class RecentMarkers {
-  public static final int PRODUCER_COUNT = 64;
+  public static final int PRODUCER_COUNT = 4;
+
+  /** How many are kept below {@link FeatureLevels#FEW_RECENT_MARKERS}, for earlier leaders. */
+  private static final int LEGACY_PRODUCER_COUNT = 64;
 
   /** A marker and its offset. */
   public record Entry(long offset, TransactionMarker marker) {}
 
   /** In offset order. */
-  private final List<Entry> entries;
+  private final ArrayList<Entry> entries;
 
   /** How many leading entries are known to be committed. Their producers are distinct. */
   private int committedCount;
@@ -63,10 +68,22 @@ public final class RecentMarkers {
       while (index >= 0 && entries.get(index).marker().producerId() != producerId) {
         index--;
       }
-      if (index >= 0 || committedCount == PRODUCER_COUNT) {
+      if (index >= 0 || committedCount == LEGACY_PRODUCER_COUNT) {
         entries.remove(Math.max(0, index));
       } else {
         committedCount++;
+      }
+    }
+  }
+
+  /** Removes the committed markers that no leader at {@code featureLevel} relies on. */
+  void removeExcessMarkers(int featureLevel) {
+    int excessCount = committedCount - PRODUCER_COUNT;
+    if (excessCount > 0 && featureLevel >= FeatureLevels.FEW_RECENT_MARKERS) {
+      entries.subList(0, excessCount).clear();
+      committedCount = PRODUCER_COUNT;
+      if (excessCount > PRODUCER_COUNT) {
+        entries.trimToSize();
       }
     }
   }

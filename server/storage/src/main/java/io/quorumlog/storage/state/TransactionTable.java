@@ -71,10 +71,14 @@ public final class TransactionTable {
     return copy.toStored();
   }
 
-  /** Estimates the heap of what only a limit on new transactions can bound. */
-  public long getMemoryBytes() {
-    return (long) OPEN_HEAP_BYTES * (openByProducerId.size() + ended.size())
-        + (long) ABORTED_HEAP_BYTES * aborted.getCount();
+  /** Estimates the heap of the transactions without a committed marker. */
+  public long getOpenBytes() {
+    return (long) OPEN_HEAP_BYTES * (openByProducerId.size() + ended.size());
+  }
+
+  /** Estimates the heap that returns only when records are removed. */
+  public long getAbortedBytes() {
+    return (long) ABORTED_HEAP_BYTES * aborted.getCount();
   }
 
   public int getOpenCount() {
@@ -152,6 +156,11 @@ public final class TransactionTable {
             .toList());
     markers.truncateTo(endOffset);
     updateEndedFirstOffset();
+  }
+
+  void removeExcessMarkers(long highWatermark, int featureLevel) {
+    applyHighWatermark(highWatermark);
+    markers.removeExcessMarkers(featureLevel);
   }
 
   void removeAbortedBefore(long markerOffset) {

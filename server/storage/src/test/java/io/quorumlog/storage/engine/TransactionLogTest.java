@@ -175,8 +175,58 @@ class TransactionLogTest {
     assertThat(getLog().findLastMarker(100)).isNotNull();
   }
 
-  @Test
-  void offlineToolsFindTheOutcomeOfEachRecord() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.FEW_RECENT_MARKERS - 1, FeatureLevels.FEW_RECENT_MARKERS})
+  void keepsFewMarkersOnceNoLeaderReliesOnMore(int featureLevel) {
+    harness = new StoreHarness(1);
+    harness.startStore();
+ harness.store.raiseFeatureLevel(featureLevel);
+    for (int producerId = 0; producerId < 64; producerId++) {
+      appendMarker(producerId, true);
+      commitEntries();
+    }
+    boolean keepsAll = featureLevel < FeatureLevels.FEW_RECENT_MARKERS;
+    int lastForgottenId = 63 - RecentMarkers.PRODUCER_COUNT;
+
+    for (int producerId : List.of(0, lastForgottenId - 1)) {
+      appendRecord(producerId, "a");
+      assertThat(getLog().findLastMarker(producerId) != null).isEqualTo(keepsAll);
+      harness.waitForCheckpoint();
+      harness.restartAfterPowerLoss();
+      assertThat(getLog().findLastMarker(producerId) != null).isEqualTo(keepsAll);
+    }
+    assertThat(getLog().findLastMarker(lastForgottenId + 1)).isNotNull();
+  }
+
+  /** With 300 other producers, the state is in a file. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void producerExpiresOnlyAfterItsTransactionHasEnded(int otherProducerCount) {
+    appendRecord(1, "a");
+    for (int index = 0; index < otherProducerCount; index++) {
+      appendRecord(100 + index, "a");
+      appendMarker(100 + index, true);
+      commitEntries();
+      harness.syncStore();
+    }
+    assertThat(checkSequenceAfterExpiration()).isEqualTo(new PartitionLog.SequenceCheck.Accepted());
+
+    appendMarker(1, true);
+    assertThat(checkSequenceAfterExpiration()).isEqualTo(new PartitionLog.SequenceCheck.UnknownProducer());
+  }
+
+  private PartitionLog.SequenceCheck checkSequenceAfterExpiration() {
+    commitEntries();
+    harness.waitForCheckpoint();
+    harness.simulator.runFor(Duration.ofHours(25));
+    appendRecord(-1, "a");
+    commitEntries();
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    return harness.waitForResult(callback -> getLog().checkSequenceOnDisk(1, (short) 0, 1, 1, Set.of(), callback));
+  }
+
+  @Test void offlineToolsFindTheOutcomeOfEachRecord() throws IOException {
     List.of(1, 2, 3).forEach(producerId -> appendRecord(producerId, "a"));
     appendMarker(1, true);
     appendMarker(2, false);
