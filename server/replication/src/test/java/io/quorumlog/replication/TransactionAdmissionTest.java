@@ -42,7 +42,7 @@ class TransactionAdmissionTest {
   private final ArrayDeque<ObjIntConsumer<Errors>> verifications = new ArrayDeque<>();
   private int leaderId = 1;
   private long producerId = PRODUCER_ID;
- private short producerEpoch;
+  private short producerEpoch;
   private @Nullable Short committedEpoch;
 
   /** Whether batches get no additional marker, as under a leader of release 0.7.0. */
@@ -145,14 +145,27 @@ class TransactionAdmissionTest {
 
     long nowMillis = cluster.getBroker(2).loop().getWallClockMillis();
     ByteBuf marker = Unpooled.buffer();
-    cluster.<Boolean>callReplica(1, partition, (_, pending) -> getLog().readFromDisk(0, 1, 1000, slice -> {
-      Objects.requireNonNull(slice).writeTo(marker);
-      pending.complete(true);
-    })).waitForResult();
-    assertThat(marker.getLong(BatchHeader.MAX_TIMESTAMP)).isBetween(nowMillis - 1000, nowMillis + 1000);
+    cluster
+        .<Boolean>callReplica(
+            1,
+            partition,
+            (_, pending) ->
+                getLog()
+                    .readFromDisk(
+                        0,
+                        1,
+                        1000,
+                        slice -> {
+                          Objects.requireNonNull(slice).writeTo(marker);
+                          pending.complete(true);
+                        }))
+        .waitForResult();
+    assertThat(marker.getLong(BatchHeader.MAX_TIMESTAMP))
+        .isBetween(nowMillis - 1000, nowMillis + 1000);
   }
 
-  @Test void refusesBatchThatItsCoordinatorDoesNotKnow() {
+  @Test
+  void refusesBatchThatItsCoordinatorDoesNotKnow() {
     Pending<Errors> append = startAppend(0);
     answerVerification(Errors.INVALID_TXN_STATE, 0);
 

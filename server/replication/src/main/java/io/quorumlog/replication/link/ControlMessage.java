@@ -231,7 +231,10 @@ public sealed interface ControlMessage {
    */
   @WireTag(50)
   @Since(FeatureLevels.REPORTS_TRANSACTION_CAPACITY)
-  record TransactionCapacity(boolean isAccepting, @Since(value = FeatureLevels.REPORTS_TRANSACTION_LOAD, ignorable = true) int loadPercent) implements ControlMessage {}
+  record TransactionCapacity(
+      boolean isAccepting,
+      @Since(value = FeatureLevels.REPORTS_TRANSACTION_LOAD, ignorable = true) int loadPercent)
+      implements ControlMessage {}
 
   /** From any peer, outside a session: the brokers that are fenced at {@code metadataOffset}. */
   @WireTag(20)

@@ -81,7 +81,8 @@ public final class PeerLink {
   private long peerWalPosition;
   private int peerPressureGrade;
 
-  private ControlMessage.TransactionCapacity peerCapacity = new ControlMessage.TransactionCapacity(true, 0);
+  private ControlMessage.TransactionCapacity peerCapacity =
+      new ControlMessage.TransactionCapacity(true, 0);
   private ControlMessage.TransactionCapacity reportedCapacity = peerCapacity;
 
   PeerLink(
@@ -190,16 +191,22 @@ public final class PeerLink {
   }
 
   public boolean isPeerAcceptingTransactions() {
-    return peerCapacity.isAccepting(); }
+    return peerCapacity.isAccepting();
+  }
 
-  public int getPeerTransactionLoadPercent() { return peerCapacity.loadPercent(); }
+  public int getPeerTransactionLoadPercent() {
+    return peerCapacity.loadPercent();
+  }
 
   private void reportTransactionCapacity() {
     int loadPercent = environment.store().getTransactionLoadPercent();
-    var capacity = new ControlMessage.TransactionCapacity(environment.store().isAcceptingTransactions(), loadPercent < 100 ? 0 : loadPercent);
+    var capacity =
+        new ControlMessage.TransactionCapacity(
+            environment.store().isAcceptingTransactions(), loadPercent < 100 ? 0 : loadPercent);
     if (!capacity.equals(reportedCapacity)
         && connection.getFeatureLevel() >= FeatureLevels.REPORTS_TRANSACTION_CAPACITY) {
-      reportedCapacity = capacity; sendControl(capacity);
+      reportedCapacity = capacity;
+      sendControl(capacity);
     }
   }
 

@@ -104,7 +104,8 @@ final class LeaderTransactions {
     Verification verification = verificationsByProducerId.remove(producerId);
     int loadPercent = findMaxLoadPercent();
     // At the maximum load, the open transactions will make room.
-    if (loadPercent < LogStore.MAX_TRANSACTION_LOAD_PERCENT && (!log.isAcceptingTransactions() || !areFollowersAcceptingTransactions())) {
+    if (loadPercent < LogStore.MAX_TRANSACTION_LOAD_PERCENT
+        && (!log.isAcceptingTransactions() || !areFollowersAcceptingTransactions())) {
       services.environment().runtime().countEvent("replication.transaction_limit");
       return refuseBatch(callback, Errors.POLICY_VIOLATION);
     }
@@ -120,11 +121,19 @@ final class LeaderTransactions {
     if (!verification.follows(lastMarker)) {
       return refuseBatch(callback, Errors.NOT_ENOUGH_REPLICAS);
     }
-    if (!services.transactionThrottle().admitTransaction(producerId, verification.transactionNumber, loadPercent, services.environment().loop().getNanos())) {
+    if (!services
+        .transactionThrottle()
+        .admitTransaction(
+            producerId,
+            verification.transactionNumber,
+            loadPercent,
+            services.environment().loop().getNanos(),
+            services.environment().loop().getWallClockMillis())) {
       services.environment().runtime().countEvent("replication.transaction_throttled");
       return refuseBatch(callback, Errors.NOT_ENOUGH_REPLICAS);
     }
-    repeatPreviousMarker( producerId, verification, lastMarker, !callback.restartsSequencePerTransaction());
+    repeatPreviousMarker(
+        producerId, verification, lastMarker, !callback.restartsSequencePerTransaction());
     return true;
   }
 
@@ -159,6 +168,9 @@ final class LeaderTransactions {
 
   /** Called for each marker of a coordinator, even an obsolete one. */
   void recordMarker(TransactionMarker marker) {
+    services
+        .transactionThrottle()
+        .removeTransaction(marker.producerId(), marker.transactionNumber());
     Verification verification = verificationsByProducerId.get(marker.producerId());
     if (verification == null) {
       return;

@@ -279,7 +279,12 @@ final class CheckpointWriter {
       throws IOException {
     SortedMap<PartitionId, LogState> logs = new TreeMap<>(state.logs);
     // A producer file holds parts of all logs.
-    long cutoffMillis = logs.values().stream().mapToLong(log -> log.getExpiryTimeMillis(nowMillis)).min().orElse(nowMillis) - producerExpirationMillis;
+    long cutoffMillis =
+        logs.values().stream()
+                .mapToLong(log -> log.getExpiryTimeMillis(nowMillis))
+                .min()
+                .orElse(nowMillis)
+            - producerExpirationMillis;
     Set<PartitionId> partitionsWithExpiry = new HashSet<>();
     logs.forEach(
         (partitionId, log) -> {

@@ -107,7 +107,9 @@ final class PartitionProducers {
       Set<Long> differentBatchOffsets,
       Consumer<SequenceCheck> callback) {
     int plannedRemovalCount = removalCount;
-    lookup.findProducer( partitionId, state,
+    lookup.findProducer(
+        partitionId,
+        state,
         producerId,
         createLossHandler(),
         spilled -> {

@@ -74,14 +74,16 @@ final class ProducerLookup {
    * that may be incomplete, because both copies of a file are damaged.
    */
   void findProducer(
-      PartitionId partitionId, LogState state, long producerId,
+      PartitionId partitionId,
+      LogState state,
+      long producerId,
       Runnable onLoss,
       Consumer<Optional<StoredProducer>> onFound,
       Consumer<IOException> onFailure) {
     runtime.countEvent("storage.producer_lookup");
     List<ProducerFile> files = spilled.files();
     SpillState spill = state.spill;
- long cutoffMillis = computeCutoffMillis(state);
+    long cutoffMillis = computeCutoffMillis(state);
     submitRead(
         reader ->
             Optional.ofNullable(
@@ -95,7 +97,10 @@ final class ProducerLookup {
   ProducerScan openScan(PartitionId partitionId, LogState state, long endOffset) {
     var scan =
         new ProducerScan(
-            spilled.files(), partitionId, state.spill, endOffset, computeCutoffMillis(state)); openScans.add(scan); return scan; }
+            spilled.files(), partitionId, state.spill, endOffset, computeCutoffMillis(state));
+    openScans.add(scan);
+    return scan;
+  }
 
   private long computeCutoffMillis(LogState state) {
     return state.getExpiryTimeMillis(clock.getMillis()) - expirationMillis;

@@ -14,19 +14,23 @@ final class TransactionMemory {
 
   private final long limitBytes;
   private long openBytes;
- private long abortedBytes;
+  private long abortedBytes;
 
   TransactionMemory(MemoryBudget budget) {
     // The checkpoint worker holds a second copy.
     limitBytes = budget.getLimitBytes(MemoryBudget.Pool.PRODUCER_STATE) / 4;
   }
 
-  void addBytes(long openChangeBytes, long abortedChangeBytes) { openBytes += openChangeBytes; abortedBytes += abortedChangeBytes; }
+  void addBytes(long openChangeBytes, long abortedChangeBytes) {
+    openBytes += openChangeBytes;
+    abortedBytes += abortedChangeBytes;
+  }
 
   int getLoadPercent() {
     // Aborted transactions alone never reach the maximum, at which new ones wait without an error.
     long usedBytes = openBytes + Math.min(abortedBytes, limitBytes);
-    return (int) Math.min(LogStore.MAX_TRANSACTION_LOAD_PERCENT, 100 * usedBytes / Math.max(1, limitBytes));
+    return (int)
+        Math.min(LogStore.MAX_TRANSACTION_LOAD_PERCENT, 100 * usedBytes / Math.max(1, limitBytes));
   }
 
   boolean hasCapacity() {

@@ -303,10 +303,13 @@ public final class WalLogStore implements LogStore {
 
   @Override
   public boolean isAcceptingTransactions() {
-    return getTransactionMemory().hasCapacity(); }
+    return getTransactionMemory().hasCapacity();
+  }
 
   @Override
-  public int getTransactionLoadPercent() { return transactionMemory.getLoadPercent(); }
+  public int getTransactionLoadPercent() {
+    return transactionMemory.getLoadPercent();
+  }
 
   @Override
   public boolean isDiskNearlyFull() {

@@ -699,7 +699,9 @@ final class WalPartitionLog implements PartitionLog {
       state.removeExcessMarkers(store.getFeatureLevel());
       long openBytes = state.transactions == null ? 0 : state.transactions.getOpenBytes();
       long abortedBytes = state.transactions == null ? 0 : state.transactions.getAbortedBytes();
-      store.getTransactionMemory().addBytes(openBytes - openTransactionBytes, abortedBytes - abortedTransactionBytes);
+      store
+          .getTransactionMemory()
+          .addBytes(openBytes - openTransactionBytes, abortedBytes - abortedTransactionBytes);
       openTransactionBytes = openBytes;
       abortedTransactionBytes = abortedBytes;
     }

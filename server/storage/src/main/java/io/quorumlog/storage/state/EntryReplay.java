@@ -153,8 +153,8 @@ public final class EntryReplay implements AutoCloseable {
       drainQueue(queue);
       queue.log.applyEntry(WalEntry.Type.BATCH, entries.getLong(entryIndex + WalEntry.VALUE));
       queue.log.applyBatch(entries, batchIndex, position + WalEntry.HEADER_BYTES, nowMillis);
- queue.log.removeExcessMarkers(state.featureLevel);
- return;
+      queue.log.removeExcessMarkers(state.featureLevel);
+      return;
     }
     if (queuedBatches.writerIndex() + QUEUED_BATCH_BYTES > MAX_QUEUED_BYTES) {
       drainAllQueues();

@@ -180,7 +180,7 @@ class TransactionLogTest {
   void keepsFewMarkersOnceNoLeaderReliesOnMore(int featureLevel) {
     harness = new StoreHarness(1);
     harness.startStore();
- harness.store.raiseFeatureLevel(featureLevel);
+    harness.store.raiseFeatureLevel(featureLevel);
     for (int producerId = 0; producerId < 64; producerId++) {
       appendMarker(producerId, true);
       commitEntries();
@@ -212,7 +212,8 @@ class TransactionLogTest {
     assertThat(checkSequenceAfterExpiration()).isEqualTo(new PartitionLog.SequenceCheck.Accepted());
 
     appendMarker(1, true);
-    assertThat(checkSequenceAfterExpiration()).isEqualTo(new PartitionLog.SequenceCheck.UnknownProducer());
+    assertThat(checkSequenceAfterExpiration())
+        .isEqualTo(new PartitionLog.SequenceCheck.UnknownProducer());
   }
 
   private PartitionLog.SequenceCheck checkSequenceAfterExpiration() {
@@ -223,10 +224,12 @@ class TransactionLogTest {
     commitEntries();
     harness.waitForCheckpoint();
     harness.restartAfterPowerLoss();
-    return harness.waitForResult(callback -> getLog().checkSequenceOnDisk(1, (short) 0, 1, 1, Set.of(), callback));
+    return harness.waitForResult(
+        callback -> getLog().checkSequenceOnDisk(1, (short) 0, 1, 1, Set.of(), callback));
   }
 
-  @Test void offlineToolsFindTheOutcomeOfEachRecord() throws IOException {
+  @Test
+  void offlineToolsFindTheOutcomeOfEachRecord() throws IOException {
     List.of(1, 2, 3).forEach(producerId -> appendRecord(producerId, "a"));
     appendMarker(1, true);
     appendMarker(2, false);
