@@ -14,6 +14,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fetch responses from which every stock consumer can advance in all its partitions. */
@@ -33,6 +34,23 @@ class FetchProgressTest extends FetchFixture {
             .waitForResponse();
 
     assertThat(listValues(response)).containsExactly("0:retained");
+  }
+
+  /** kafka-go panics at consecutive batches without records. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void omitsEmptiedBatchesFromResponseWithRecords(int memoryStartOffset) {
+    for (String value : List.of("a", "b", "c", "d", "e", "f", "g")) {
+      produceValue(broker, value, 0);
+    }
+    List.of(0, 2, 3, 5).forEach(broker.getReplica(0)::emptyBatchAt);
+    broker.getReplica(0).memoryStartOffset = memoryStartOffset;
+
+    var response = sendFetch(createFetch(TOPIC, createPosition(0, 0))).waitForResponse();
+
+    var records = (MemoryRecords) listPartitions(response).getFirst().records();
+    assertThat(records.batches()).map(RecordBatch::baseOffset).containsExactly(1L, 4L, 6L);
+    assertThat(listValues(response)).containsExactly("0:b", "0:e", "0:g");
   }
 
   /** Other consumers advance by its header, and would otherwise never reach the end offset. */

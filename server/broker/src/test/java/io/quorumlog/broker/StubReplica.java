@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import io.quorumlog.storage.AbortedTransaction;
 import org.apache.kafka.common.protocol.Errors;
 
 /** A replica with an in-memory log, whose role and high watermark the test controls. */
@@ -35,8 +36,9 @@ final class StubReplica implements Replica, ReadableLog {
     }
 
     @Override
-    public boolean hasRecords() {
-      return getSizeBytes() > batches.size() * BatchHeader.SIZE_BYTES;
+    public int getEmptyBatchCount() {
+      return (int)
+          batches.stream().filter(batch -> batch.bytes().length == BatchHeader.SIZE_BYTES).count();
     }
 
     @Override
@@ -46,6 +48,7 @@ final class StubReplica implements Replica, ReadableLog {
   }
 
   final Set<Listener> listeners = new LinkedHashSet<>();
+  final List<AbortedTransaction> abortedTransactions = new ArrayList<>();
   boolean commitsAutomatically = true;
   boolean confirmsLeadership = true;
   boolean highWatermarkCurrent = true;
@@ -99,6 +102,10 @@ final class StubReplica implements Replica, ReadableLog {
   /** Leaves only the header of each batch below {@code endOffset}, as a compaction may. */
   void emptyBatchesBefore(long endOffset) {
     batches.replaceAll(batch -> batch.endOffset() > endOffset ? batch : removeRecords(batch));
+  }
+
+  void emptyBatchAt(long offset) {
+    batches.replaceAll(batch -> batch.baseOffset() == offset ? removeRecords(batch) : batch);
   }
 
   private static Batch removeRecords(Batch batch) {
@@ -215,6 +222,13 @@ final class StubReplica implements Replica, ReadableLog {
   public long getHighWatermark() {
     readCount++;
     return highWatermark;
+  }
+
+  @Override
+  public List<AbortedTransaction> listAbortedTransactions(long fromOffset, long toOffset) {
+    return abortedTransactions.stream()
+        .filter(aborted -> aborted.markerOffset() >= fromOffset && aborted.firstOffset() < toOffset)
+        .toList();
   }
 
   @Override

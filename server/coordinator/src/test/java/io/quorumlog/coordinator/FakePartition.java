@@ -166,8 +166,8 @@ final class FakePartition {
     }
 
     @Override
-    public boolean hasRecords() {
-      return bytes.isReadable();
+    public int getEmptyBatchCount() {
+      return 0;
     }
 
     @Override

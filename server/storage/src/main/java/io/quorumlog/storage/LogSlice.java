@@ -10,8 +10,12 @@ public interface LogSlice {
   /** Returns the offset after the last batch, or the requested offset if the slice is empty. */
   long getEndOffset();
 
-  /** Returns whether a batch has a record. Compaction may leave only the header of a batch. */
-  boolean hasRecords();
+  /** Returns the number of batches of which compaction has left only the header. */
+  int getEmptyBatchCount();
+
+  default boolean hasRecords() {
+    return getSizeBytes() > getEmptyBatchCount() * BatchHeader.SIZE_BYTES;
+  }
 
   /** Appends a copy of the batches to {@code output}. */
   void writeTo(ByteBuf output);

@@ -28,8 +28,8 @@ public record OversizedBatch(long fromOffset, int batchBytes) implements LogSlic
   }
 
   @Override
-  public boolean hasRecords() {
-    return false;
+  public int getEmptyBatchCount() {
+    return 0;
   }
 
   @Override

@@ -21,7 +21,7 @@ public final class RemoteRecords implements LogSlice {
   private final int maxBytes;
   private long endOffset;
   private int sizeBytes;
-  private boolean hasRecords;
+  private int emptyBatchCount;
 
   /** The arguments are those of {@link StorageTier#readRecords}. */
   RemoteRecords(long fromOffset, long toOffset, int maxBytes) {
@@ -50,7 +50,7 @@ public final class RemoteRecords implements LogSlice {
         break;
       }
       endOffset = BatchHeader.getEndOffset(block, endIndex);
-      hasRecords |= batchBytes > BatchHeader.SIZE_BYTES;
+      emptyBatchCount += batchBytes == BatchHeader.SIZE_BYTES ? 1 : 0;
       sizeBytes += batchBytes;
       endIndex += batchBytes;
     }
@@ -78,8 +78,8 @@ public final class RemoteRecords implements LogSlice {
   }
 
   @Override
-  public boolean hasRecords() {
-    return hasRecords;
+  public int getEmptyBatchCount() {
+    return emptyBatchCount;
   }
 
   @Override

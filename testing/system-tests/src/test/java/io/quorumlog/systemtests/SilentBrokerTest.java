@@ -18,6 +18,24 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.net.Socket;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
 /** Default clients leave a broker that stops without closing its connections. */
@@ -111,6 +129,54 @@ class SilentBrokerTest {
     }
 
     assertThat(Clients.readValues(cluster, "single")).containsExactly("first", "second", "third");
+  }
+
+  /** The client's receive window is full, so the responses stay in the broker's kernel. */
+  @Test
+  void discardsNoUnacknowledgedResponseToProducerWithoutIdempotence() throws Exception {
+    int requestCount = 150;
+    var header = new RequestHeader(ApiKeys.PRODUCE, (short) 8, "test", 0);
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+    var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+    request
+        .topicData()
+        .add(
+            new TopicProduceData()
+                .setName("single")
+                .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+    byte[] frame =
+        Utils.toArray(
+            RequestUtils.serialize(
+                header.data(), header.headerVersion(), request, header.apiVersion()));
+    try (var producer = Clients.createProducer(cluster, Map.of())) {
+      producer.send(new ProducerRecord<>("single", "first")).get();
+    }
+    try (var socket = new Socket()) {
+      socket.setReceiveBufferSize(1024);
+      socket.setSoTimeout(30_000);
+      var endpoint = cluster.getNode(VICTIM_ID).getEndpoint();
+      socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()));
+      var output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+      for (int index = 0; index < requestCount; index++) {
+        output.writeInt(frame.length);
+        output.write(frame);
+      }
+      output.flush();
+      Clients.waitUntil(
+          "all batches are committed",
+          () -> Clients.readValues(cluster, "single").size() > requestCount);
+
+      signalVictim(Signal.STOP);
+      Thread.sleep(1500);
+      signalVictim(Signal.CONT);
+
+      var input = new DataInputStream(socket.getInputStream());
+      for (int index = 0; index < requestCount; index++) {
+        ByteBuffer response = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+        assertThat(AbstractResponse.parseResponse(response, header).errorCounts())
+            .containsOnlyKeys(Errors.NONE);
+      }
+    }
   }
 
   @Test

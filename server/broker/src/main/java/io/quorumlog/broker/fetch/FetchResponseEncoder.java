@@ -92,8 +92,12 @@ final class FetchResponseEncoder {
     if (version >= FIRST_LOG_START_OFFSET_VERSION) {
       output.writeLong(result.startOffset());
     }
-    writer.writeLength(result.abortedTransactions().size());
-    for (AbortedTransaction aborted : result.abortedTransactions()) {
+    List<AbortedTransaction> transactions = result.abortedTransactions();
+    if (transactions.size() > 1 && result.records() != null) {
+      transactions = AbortOrder.sortByFirstBatch(transactions, result.records());
+    }
+    writer.writeLength(transactions.size());
+    for (AbortedTransaction aborted : transactions) {
       output.writeLong(aborted.producerId()).writeLong(aborted.firstOffset());
       writer.writeNoTaggedFields();
     }

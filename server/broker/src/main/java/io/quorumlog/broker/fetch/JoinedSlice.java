@@ -28,8 +28,8 @@ record JoinedSlice(List<LogSlice> slices, int sizeBytes) implements LogSlice {
   }
 
   @Override
-  public boolean hasRecords() {
-    return slices.stream().anyMatch(LogSlice::hasRecords);
+  public int getEmptyBatchCount() {
+    return slices.stream().mapToInt(LogSlice::getEmptyBatchCount).sum();
   }
 
   @Override

@@ -68,7 +68,7 @@ record PartitionResult(
         log.getStableOffset(),
         log.getEarliestOffset(),
         partition.listAbortedTransactions(log, records),
-        records,
+        records == null ? null : NonEmptyBatches.omitEmptyBatches(records),
         divergingEpoch,
         null,
         readReplicaId);

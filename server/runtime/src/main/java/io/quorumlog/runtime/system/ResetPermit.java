@@ -2,6 +2,7 @@ package io.quorumlog.runtime.system;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import io.quorumlog.runtime.system.WatchdogTable.SocketKind;
 import org.jspecify.annotations.Nullable;
 
 /** One socket's entry in the {@link WatchdogTable}. */
@@ -19,13 +20,14 @@ final class ResetPermit {
 
   private final WatchdogTable table;
   private final int descriptor;
-  private final int entry;
+  private SocketKind kind;
+  private int entry;
   private State state = State.WITHDRAWN;
 
-  ResetPermit(WatchdogTable table, int descriptor, int entry) {
+  ResetPermit(WatchdogTable table, int descriptor, SocketKind kind) {
     this.table = table;
     this.descriptor = descriptor;
-    this.entry = entry;
+    this.kind = kind;
   }
 
   /** Returns null if no watchdog knows {@code channel}. */
@@ -48,12 +50,15 @@ final class ResetPermit {
   synchronized void grant() {
     if (state == State.WITHDRAWN) {
       state = State.GRANTED;
+      // A new entry invalidates what the watchdog has checked under the previous one.
+      entry = table.createEntry(kind);
       table.setEntry(descriptor, entry);
     }
   }
 
-  /** Returns false if the watchdog has reset the socket. */
+  /** Precedes an unrepeatable request. Returns false if the watchdog has reset the socket. */
   synchronized boolean withdraw() {
+    kind = SocketKind.CLIENT_WITH_UNREPEATABLE_REQUESTS;
     if (state == State.GRANTED) {
       state = table.replaceEntry(descriptor, entry, 0) ? State.WITHDRAWN : State.USED;
     }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,6 @@ public final class Watchdog {
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED");
 
-  private final AtomicInteger socketSequence = new AtomicInteger();
   private final Map<Integer, ResetPermit> permitsByDescriptor = new ConcurrentHashMap<>();
   private volatile @Nullable WatchdogTable table;
 
@@ -95,11 +93,7 @@ public final class Watchdog {
         && channel instanceof UnixChannel socket
         && socket.fd().intValue() < WatchdogTable.DESCRIPTOR_COUNT) {
       int descriptor = socket.fd().intValue();
-      var permit =
-          new ResetPermit(
-              currentTable,
-              descriptor,
-              WatchdogTable.createEntry(kind, socketSequence.incrementAndGet()));
+      var permit = new ResetPermit(currentTable, descriptor, kind);
       // A socket's close is reported only after its descriptor has become free.
       ResetPermit previous = permitsByDescriptor.put(descriptor, permit);
       if (previous != null) {

@@ -26,6 +26,9 @@ final class WatchdogProcess {
   private static final int POLLIN = 1;
   private static final int SOCKADDR_BYTES = 16;
 
+  /** The number on x86-64, AArch64 and RISC-V. If the call fails, the socket is not reset. */
+  private static final int SIOCOUTQ = 0x5411;
+
   private final WatchdogTable table = new WatchdogTable(Path.of("/proc/self/fd/0"));
   private final int brokerHandle;
 
@@ -34,6 +37,8 @@ final class WatchdogProcess {
 
   /** A struct sockaddr of the family AF_UNSPEC, which is 0. */
   private final MemorySegment unspecifiedAddress = Arena.global().allocate(SOCKADDR_BYTES);
+
+  private final MemorySegment unacknowledgedBytes = Arena.global().allocate(ValueLayout.JAVA_INT);
 
   private WatchdogProcess(long brokerPid) throws IOException {
     brokerHandle = Libc.callChecked("syscall", SYS_PIDFD_OPEN, brokerPid, 0);
@@ -93,11 +98,18 @@ final class WatchdogProcess {
     }
     if (WatchdogTable.getKind(entry) == SocketKind.LISTENER) {
       closeNewConnections(socket, progressCount);
-    } else if (table.replaceEntry(descriptor, entry, -entry)) {
+    } else if ((WatchdogTable.getKind(entry) != SocketKind.CLIENT_WITH_UNREPEATABLE_REQUESTS
+            || isSendQueueEmpty(socket))
+        && table.replaceEntry(descriptor, entry, -entry)) {
       // Unlike shutdown(2), this also discards the requests that the broker has not read.
       var _ = Libc.callFunction("connect", socket, unspecifiedAddress.address(), SOCKADDR_BYTES);
     }
     var _ = Libc.callFunction("close", socket);
+  }
+
+  private boolean isSendQueueEmpty(int socket) throws IOException {
+    return Libc.callFunction("ioctl", socket, SIOCOUTQ, unacknowledgedBytes.address()) == 0
+        && unacknowledgedBytes.get(ValueLayout.JAVA_INT, 0) == 0;
   }
 
   /** The socket keeps listening, so a broker that resumes has nothing to repair. */

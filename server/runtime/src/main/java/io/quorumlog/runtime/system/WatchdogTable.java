@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The memory that a broker shares with its {@link WatchdogProcess}: a progress counter, and one
@@ -20,7 +21,7 @@ final class WatchdogTable {
 
   static final int SIZE_BYTES = (DESCRIPTOR_COUNT + 2) * Integer.BYTES;
 
-  private static final int KIND_BITS = 2;
+  private static final int KIND_BITS = 3;
   private static final int PROGRESS_OFFSET = DESCRIPTOR_COUNT * Integer.BYTES;
   private static final int BOUND_OFFSET = PROGRESS_OFFSET + Integer.BYTES;
   private static final VarHandle INT_HANDLE =
@@ -30,6 +31,11 @@ final class WatchdogTable {
   enum SocketKind {
     /** Resets it. */
     CLIENT,
+    /**
+     * Resets it once the peer has acknowledged all bytes. The reset would discard a response that
+     * is still in transit, and the client would repeat a request that must not be repeated.
+     */
+    CLIENT_WITH_UNREPEATABLE_REQUESTS,
     /** Accepts and closes its new connections. */
     LISTENER,
     /** Resets it only when the freeze begins, which tells the controllers that clients are free. */
@@ -37,6 +43,7 @@ final class WatchdogTable {
   }
 
   private final ByteBuffer memory;
+  private final AtomicInteger entrySequence = new AtomicInteger();
 
   WatchdogTable(Path file) throws IOException {
     try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
@@ -44,9 +51,9 @@ final class WatchdogTable {
     }
   }
 
-  /** Returns a positive entry. {@code sequence} distinguishes successive users of a descriptor. */
-  static int createEntry(SocketKind kind, int sequence) {
-    return (sequence << KIND_BITS | (kind.ordinal() + 1)) & Integer.MAX_VALUE;
+  /** Returns a positive entry that differs from the earlier permits for any descriptor. */
+  int createEntry(SocketKind kind) {
+    return (entrySequence.incrementAndGet() << KIND_BITS | (kind.ordinal() + 1)) & Integer.MAX_VALUE;
   }
 
   static SocketKind getKind(int entry) {

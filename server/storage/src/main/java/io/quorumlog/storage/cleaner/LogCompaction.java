@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * <p>It ends at the stable offset. Aborted records supersede nothing and are removed. An abort
  * marker is their tombstone, and no reader needs a commit marker.
  *
+ * <p>The last stable record stays, even if it is an expired tombstone. Clients advance only by
+ * records, and would otherwise never reach the log's end.
+ *
  * <p>In an unreadable log the copy starts after the damage, and keeps each key's last tombstone.
  */
 final class LogCompaction {
@@ -420,6 +423,10 @@ final class LogCompaction {
       return false;
     }
     if (entry.isTombstone() && entry.offset() < expiredOffset) {
+      if (entry.offset() + 1 >= log.getStableOffset()) {
+        // It ages again at the compaction after the next write, so an idle log is not copied again.
+        return true;
+      }
       removedTombstoneOffset = Math.max(removedTombstoneOffset, entry.offset() + 1);
       return false;
     }

@@ -25,8 +25,12 @@ record CachedSlice(
   }
 
   @Override
-  public boolean hasRecords() {
-    return sizeBytes > (toIndex - fromIndex) * BatchHeader.SIZE_BYTES;
+  public int getEmptyBatchCount() {
+    int count = 0;
+    for (int index = fromIndex; index < toIndex; index++) {
+      count += tail.getSizeBytes(index) == BatchHeader.SIZE_BYTES ? 1 : 0;
+    }
+    return count;
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.List;
  * from being overwritten, and small ones are copies.
  */
 record RetainedSlice(
-    List<ByteBuf> parts, int sizeBytes, int retainedBytes, long endOffset, boolean hasRecords)
+    List<ByteBuf> parts, int sizeBytes, int retainedBytes, long endOffset, int emptyBatchCount)
     implements LogSlice {
   static RetainedSlice retainBatches(LogSlice batches, ByteBufAllocator allocator) {
     var output =
@@ -25,7 +25,7 @@ record RetainedSlice(
         batches.getSizeBytes(),
         retainedBytes,
         batches.getEndOffset(),
-        batches.hasRecords());
+        batches.getEmptyBatchCount());
   }
 
   @Override
@@ -48,6 +48,11 @@ record RetainedSlice(
   @Override
   public long getEndOffset() {
     return endOffset;
+  }
+
+  @Override
+  public int getEmptyBatchCount() {
+    return emptyBatchCount;
   }
 
   @Override

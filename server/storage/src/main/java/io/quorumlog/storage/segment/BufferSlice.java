@@ -29,7 +29,7 @@ public final class BufferSlice extends SliceBuilder {
   public LogSlice takeResult() {
     return getSizeBytes() > maxBytes
         ? new OversizedBatch(fromOffset, getSizeBytes())
-        : new SharedSlice(buffer, 0, getSizeBytes(), getEndOffset(), hasRecords())
+        : new SharedSlice(buffer, 0, getSizeBytes(), getEndOffset(), getEmptyBatchCount())
             .trimBuffer(allocator);
   }
 

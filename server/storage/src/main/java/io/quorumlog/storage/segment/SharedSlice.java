@@ -9,7 +9,7 @@ import io.quorumlog.storage.LogSlice;
 
 /** A range of an immutable buffer, to which this slice holds one reference. */
 public record SharedSlice(
-    ByteBuf buffer, int startIndex, int sizeBytes, long endOffset, boolean hasRecords)
+    ByteBuf buffer, int startIndex, int sizeBytes, long endOffset, int emptyBatchCount)
     implements LogSlice {
   /**
    * Returns a further reference to the batches that {@code ReadableLog.readFromMemory} would select
@@ -30,18 +30,18 @@ public record SharedSlice(
     }
     int toIndex = fromIndex;
     long rangeEndOffset = fromOffset;
-    boolean rangeHasRecords = false;
+    int rangeEmptyBatchCount = 0;
     while (toIndex < endIndex && BatchHeader.getEndOffset(buffer, toIndex) <= toOffset) {
       int batchBytes = BatchHeader.getBatchSizeBytes(buffer, toIndex);
       if (toIndex > fromIndex && batchBytes > maxBytes - (toIndex - fromIndex)) {
         break;
       }
       rangeEndOffset = BatchHeader.getEndOffset(buffer, toIndex);
-      rangeHasRecords |= batchBytes > BatchHeader.SIZE_BYTES;
+      rangeEmptyBatchCount += batchBytes == BatchHeader.SIZE_BYTES ? 1 : 0;
       toIndex += batchBytes;
     }
     return new SharedSlice(
-        buffer.retain(), fromIndex, toIndex - fromIndex, rangeEndOffset, rangeHasRecords);
+        buffer.retain(), fromIndex, toIndex - fromIndex, rangeEndOffset, rangeEmptyBatchCount);
   }
 
   /**
@@ -55,7 +55,7 @@ public record SharedSlice(
     ByteBuf copy = allocator.buffer(capacityBytes, capacityBytes);
     writeTo(copy);
     release();
-    return new SharedSlice(copy, 0, sizeBytes, endOffset, hasRecords);
+    return new SharedSlice(copy, 0, sizeBytes, endOffset, emptyBatchCount);
   }
 
   @Override
@@ -76,6 +76,11 @@ public record SharedSlice(
   @Override
   public long getEndOffset() {
     return endOffset;
+  }
+
+  @Override
+  public int getEmptyBatchCount() {
+    return emptyBatchCount;
   }
 
   @Override

@@ -8,7 +8,7 @@ import io.quorumlog.storage.LogSlice;
 public abstract class SliceBuilder implements LogSlice {
   private int sizeBytes;
   private long endOffset;
-  private boolean hasRecords;
+  private int emptyBatchCount;
 
   protected SliceBuilder(long fromOffset) {
     this.endOffset = fromOffset;
@@ -35,7 +35,7 @@ public abstract class SliceBuilder implements LogSlice {
         break;
       }
       endOffset = BatchHeader.getEndOffset(batches, index);
-      hasRecords |= batchBytes > BatchHeader.SIZE_BYTES;
+      emptyBatchCount += batchBytes == BatchHeader.SIZE_BYTES ? 1 : 0;
       totalBytes += batchBytes;
       index += batchBytes;
     }
@@ -57,7 +57,7 @@ public abstract class SliceBuilder implements LogSlice {
   }
 
   @Override
-  public boolean hasRecords() {
-    return hasRecords;
+  public int getEmptyBatchCount() {
+    return emptyBatchCount;
   }
 }

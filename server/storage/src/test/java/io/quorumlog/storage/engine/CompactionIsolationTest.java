@@ -51,7 +51,7 @@ class CompactionIsolationTest {
     }
     compactLog(0);
 
-    assertThat(readOffsets(0)).isEmpty();
+    assertThat(readOffsets(0)).as("only the last record stays").containsExactly(59L);
   }
 
   /** Each log has two blocks, and an offset gap before each. */

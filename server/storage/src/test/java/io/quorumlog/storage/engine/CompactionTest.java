@@ -27,6 +27,8 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.HashSet;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -153,6 +155,7 @@ class CompactionTest {
     harness.startStore();
     appendValue(harness.openLog(0), new byte[1]);
     appendValue(harness.openLog(0), null);
+    appendRecord(harness.openLog(0), new byte[2], new byte[1]);
     harness.waitForCheckpoint();
     int retentionSeconds = 4;
 
@@ -167,8 +170,38 @@ class CompactionTest {
       recordCounts.add(countRecords(harness.readAll(harness.openLog(0))));
     }
 
-    assertThat(recordCounts).startsWith(2).endsWith(0);
-    assertThat(recordCounts).filteredOn(count -> count == 1).hasSizeGreaterThan(retentionSeconds);
+    assertThat(recordCounts).startsWith(3).endsWith(1);
+    assertThat(recordCounts).filteredOn(count -> count == 2).hasSizeGreaterThan(retentionSeconds);
+  }
+
+  /** Without it, kafka-go reads the log again and again, and librdkafka's lag never reaches 0. */
+  @Test
+  void keepsLastTombstoneUntilRecordFollows() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.startStore();
+    PartitionLog log = harness.openLog(0);
+    appendRecord(log, new byte[2], null);
+    appendValue(log, new byte[1]);
+    appendValue(log, null);
+    compactRepeatedly(harness, log);
+
+    assertThat(MemoryRecords.readableRecords(harness.readAll(log).nioBuffer()).records())
+        .singleElement()
+        .matches(record -> record.offset() == 2);
+    assertThat(log.isCompactionDue(REMOVE_TOMBSTONES)).isFalse();
+
+    appendRecord(log, new byte[2], new byte[1]);
+    compactRepeatedly(harness, log);
+    assertThat(MemoryRecords.readableRecords(harness.readAll(log).nioBuffer()).records())
+        .singleElement()
+        .matches(record -> record.offset() == 3);
+  }
+
+  private static void compactRepeatedly(StoreHarness harness, PartitionLog log) {
+    for (int pass = 0; pass < 8; pass++) {
+      log.requestCompaction(REMOVE_TOMBSTONES);
+      harness.waitForCheckpoint();
+    }
   }
 
   @Test
@@ -213,7 +246,11 @@ class CompactionTest {
   }
 
   private static void appendValue(PartitionLog log, byte @Nullable [] value) {
-    SimpleRecord record = new SimpleRecord(0, new byte[1], value);
+    appendRecord(log, new byte[1], value);
+  }
+
+  private static void appendRecord(PartitionLog log, byte[] key, byte @Nullable [] value) {
+    SimpleRecord record = new SimpleRecord(0, key, value);
     log.appendBatches(
         Unpooled.wrappedBuffer(
             MemoryRecords.withRecords(log.getEndOffset(), Compression.NONE, 0, record).buffer()));
@@ -266,8 +303,10 @@ class CompactionTest {
       harness.openLog(0).requestCompaction(REMOVE_TOMBSTONES);
       harness.waitForCheckpoint();
     }
+    Set<KeyedRecord> expectedRecords = new HashSet<>(computeTable(written.getFirst()).values());
+    expectedRecords.add(written.getFirst().getLast());
     assertThat(checkLog(harness, 0, written.getFirst(), random))
-        .containsExactlyInAnyOrderElementsOf(computeTable(written.getFirst()).values());
+        .containsExactlyInAnyOrderElementsOf(expectedRecords);
 
     PartitionLog original = harness.openLog(0);
     PartitionLog copy = harness.openLog(PARTITION_COUNT);
