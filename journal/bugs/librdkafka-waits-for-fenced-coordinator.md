@@ -16,4 +16,6 @@ a busy client finds the new coordinator. Here it is omitted within milliseconds.
 
 **Cost.** An application that pauses between the two calls reconnects once. The transaction stalls for 1.6 s, far longer than other writes.
 
-**Test.** `TransactionCoordinatorTest.disconnectsLibrdkafkaThatStallsAfterAddingGroup` checks the disconnection, and `ExactlyOnceTest` runs the client.
+[A later fix](workaround-stalls-librdkafka-transactions.md) limits the disconnection to once per fencing.
+
+**Test.** `CoordinatorWaitTest` checks the disconnection, and `ExactlyOnceTest` runs the client.

@@ -10,6 +10,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.MetadataRequestData;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.BrokerRegistration;
+import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 
 /** Frees this broker's clients from fenced brokers whose connections nobody has closed. */
@@ -42,6 +45,26 @@ final class SilentBrokerHandler {
     services
         .session()
         .setSilenceListener(new SilentBrokerHandler(services, server)::releaseClients);
+    services
+        .metadata()
+        .addListener(
+            delta -> {
+              if (fencesBroker(delta)) {
+                server.handleBrokerFencing();
+              }
+            });
+  }
+
+  private static boolean fencesBroker(MetadataDelta delta) {
+    return delta.changedBrokerIds().stream()
+        .anyMatch(
+            brokerId ->
+                isListed(delta.previousImage().getBroker(brokerId))
+                    && !isListed(delta.image().getBroker(brokerId)));
+  }
+
+  private static boolean isListed(@Nullable BrokerRegistration broker) {
+    return broker != null && broker.state() != BrokerRegistration.State.FENCED;
   }
 
   private void releaseClients(List<Integer> silentBrokerIds) {

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.InvariantViolationException;
-import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.protocol.ClientRequest.BufferedResponse;
 import io.quorumlog.runtime.Connection;
@@ -20,6 +19,7 @@ import java.util.function.Predicate;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A response whose turn has come is encoded straight into the transport. Any other is buffered.
  */
 final class ClientConnection implements ConnectionHandler {
-  /** librdkafka looks for another coordinator only after it has waited for a second. */
-  private static final long OFFSET_COMMIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-
   /** The bounds on what one client can make the broker hold. */
   record Limits(int maxInFlightRequests, int maxBufferedBytes, int maxRequestFields) {}
 
@@ -77,8 +74,7 @@ final class ClientConnection implements ConnectionHandler {
   /** Set if the client has disconnected while requests were waiting, here or in the transport. */
   private @Nullable Timer drainTimer;
 
-  /** Runs from an AddOffsetsToTxn request until EndTxn. */
-  private @Nullable Timer offsetCommitTimer;
+  private final CoordinatorWait coordinatorWait;
 
   private @Nullable Timer bootstrapTimer;
 
@@ -107,6 +103,15 @@ final class ClientConnection implements ConnectionHandler {
         new ClientProfile(
             new WrittenTopics(sizeBytes -> server.tryChargeWrittenTopic(this, sizeBytes)));
     release = new ClientRelease(server.acceptsDuplicates());
+    coordinatorWait =
+        new CoordinatorWait(
+            server.getLoop(),
+            server.getCoordinatorCaches(),
+            inFlightRequests::isEmpty,
+            () ->
+                abortConnection(
+                    "protocol.offset_commit_timeout",
+                    "its client may wait for a former group coordinator"));
     openNanos = server.allocateOpenNanos();
     memoryAccount = memory.openAccount(this);
     session =
@@ -463,7 +468,7 @@ final class ClientConnection implements ConnectionHandler {
       inFlightRequests.forEach(server.getAdmission()::releaseRequest);
       inFlightRequests.clear();
       order.discardFrames();
-      cancelOffsetCommitTimer();
+      coordinatorWait.cancel();
       cancelBootstrapTimer();
       if (drainTimer != null) {
         drainTimer.cancel();
@@ -497,7 +502,9 @@ final class ClientConnection implements ConnectionHandler {
 
   private void runHandler(RequestDecoder.DecodedRequest decoded, ClientRequest request) {
     server.getLoop().setTaskName(decoded.header().apiKey().name());
-    updateOffsetCommitTimer(decoded.header().apiKey().id);
+    if (profile.getBehavior().waitsForUnlistedGroupCoordinator()) {
+      coordinatorWait.recordRequest(decoded.body());
+    }
     if (!release.recordRequest(decoded.header(), decoded.body())) {
       request.isUnrepeatable = true;
       if (unrepeatableCount++ == 0 && !transport.forbidReset()) {
@@ -648,44 +655,10 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
-  private void updateOffsetCommitTimer(short apiKeyId) {
-    if (apiKeyId == ApiKeys.END_TXN.id) {
-      cancelOffsetCommitTimer();
-    } else if (apiKeyId == ApiKeys.ADD_OFFSETS_TO_TXN.id
-        && profile.getBehavior().waitsForUnlistedGroupCoordinator()) {
-      cancelOffsetCommitTimer();
-      startOffsetCommitTimer();
-    }
-  }
-
-  /** Closes the connection unless EndTxn follows the response in time. */
-  private void startOffsetCommitTimer() {
-    offsetCommitTimer =
-        server
-            .getLoop()
-            .schedule(
-                Timing.RETRY_BACKOFF_NANOS,
-                () -> {
-                  if (inFlightRequests.isEmpty()) {
-                    offsetCommitTimer =
-                        server
-                            .getLoop()
-                            .schedule(
-                                OFFSET_COMMIT_TIMEOUT_NANOS,
-                                () ->
-                                    abortConnection(
-                                        "protocol.offset_commit_timeout",
-                                        "its transaction may wait for a former group coordinator"));
-                  } else {
-                    startOffsetCommitTimer();
-                  }
-                });
-  }
-
-  private void cancelOffsetCommitTimer() {
-    if (offsetCommitTimer != null) {
-      offsetCommitTimer.cancel();
-      offsetCommitTimer = null;
+  /** Implements {@link RequestContext#handleMissingGroupCoordinator}. */
+  void handleMissingGroupCoordinator(BooleanSupplier hasCoordinator) {
+    if (open && profile.getBehavior().waitsForUnlistedGroupCoordinator()) {
+      coordinatorWait.watchLookup(hasCoordinator, release::permitsIdleDisconnection);
     }
   }
 }

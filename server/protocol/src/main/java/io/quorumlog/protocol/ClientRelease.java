@@ -111,6 +111,14 @@ final class ClientRelease {
         && (hasProduced ? isIdle : !client.refreshesOnFetchSessionError());
   }
 
+  /**
+   * Returns false for a consumer, which repeats its coordinator lookups by itself, and if a batch
+   * that crosses the disconnection would fail.
+   */
+  boolean permitsIdleDisconnection() {
+    return !hasFetched && !hasUnrepeatableBatches;
+  }
+
   /** Returns the response that replaces that of the request's handler, or null. */
   @Nullable ApiMessage takeResponse(ClientBehavior client, @Nullable ApiMessage body, int version) {
     if (hasUnrepeatableBatches || (!needsRefresh && rebootstrapCondition == null)) {

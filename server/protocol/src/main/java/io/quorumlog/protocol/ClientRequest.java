@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request's position in its connection's response order. */
@@ -350,6 +351,11 @@ final class ClientRequest implements RequestContext {
   @Override
   public void closeAfterResponse(String reason) {
     closeReason = reason;
+  }
+
+  @Override
+  public void handleMissingGroupCoordinator(BooleanSupplier hasCoordinator) {
+    connection.handleMissingGroupCoordinator(hasCoordinator);
   }
 
   void resumeReading() {

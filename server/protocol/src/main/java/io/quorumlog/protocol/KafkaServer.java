@@ -52,6 +52,7 @@ public final class KafkaServer {
   private final DecodedRequestAdmission admission;
   private final int maxRequestBytes;
   private final boolean acceptsDuplicates;
+  private final CoordinatorCaches coordinatorCaches = new CoordinatorCaches();
   private int maxConnectionCount;
   private final TokenBucket connectionRate;
   private final RequestTimer requestTimer;
@@ -159,6 +160,15 @@ public final class KafkaServer {
    */
   public void releaseClients(@Nullable Predicate<MetadataRequestData> rebootstrapCondition) {
     connections.forEach(connection -> connection.releaseClient(rebootstrapCondition));
+  }
+
+  /** Notes that Metadata responses omit a broker that they have listed. */
+  public void handleBrokerFencing() {
+    coordinatorCaches.recordFencing();
+  }
+
+  CoordinatorCaches getCoordinatorCaches() {
+    return coordinatorCaches;
   }
 
   boolean acceptsDuplicates() {

@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.protocol.Errors;
+import io.quorumlog.metadata.PartitionState;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
 /**
@@ -96,6 +97,9 @@ public final class FindCoordinatorApi {
     }
     int partitionIndex = GroupRouter.computePartitionIndex(key, topic.getPartitionCount());
     BrokerRegistration leader = image.getBroker(topic.getLeaderId(partitionIndex));
+    if (leader == null && !isTransaction) {
+      context.handleMissingGroupCoordinator(() -> hasLeader(partitionIndex));
+    }
     if (leader == null || !leader.hasListener(listenerName)) {
       return createError(
           key,
@@ -109,6 +113,11 @@ public final class FindCoordinatorApi {
         .setNodeId(leader.brokerId())
         .setHost(leader.getClientEndpoint(listenerName).host())
         .setPort(leader.getClientEndpoint(listenerName).port());
+  }
+
+  private boolean hasLeader(int partitionIndex) {
+    TopicImage topic = metadata.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    return topic != null && topic.getLeaderId(partitionIndex) != PartitionState.NO_LEADER;
   }
 
   private static Coordinator createError(String key, Errors error, String message) {

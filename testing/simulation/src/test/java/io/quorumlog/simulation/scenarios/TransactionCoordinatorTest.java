@@ -18,7 +18,6 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions whose coordinator is on another broker than their partition's replicas. */
@@ -59,25 +58,6 @@ class TransactionCoordinatorTest {
     writeValue("a");
     commitTransaction();
     assertCommitted("a");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"librdkafka, 3000, 1", "librdkafka, 1000, 0", "apache-kafka-java, 3000, 0"})
-  void disconnectsLibrdkafkaThatStallsAfterAddingGroup(
-      String software, int stallMillis, int expectedCount) {
-    var client = cluster.createClient(Duration.ofSeconds(10));
-    client.announceSoftware(software, "2.14.0");
-    // Otherwise TransactionRequests sends its own ApiVersions request, which names no software.
-    this.<Long>repeatRequest(callback -> client.createProducerId(getCoordinatorId(), callback));
-    var stalled = new TransactionRequests(client, transactionalId, /* usesVersion2= */ false);
-    this.<Boolean>repeatRequest(
-        callback -> stalled.addGroup(getCoordinatorId(), producer, GROUP_ID, callback));
-    scenario.runForMillis(stallMillis);
-    this.<ProducerIdentity>repeatRequest(
-        callback -> stalled.endTransaction(getCoordinatorId(), producer, true, callback));
-    scenario.runForMillis(3000);
-
-    assertThat(scenario.getEventCount("protocol.offset_commit_timeout")).isEqualTo(expectedCount);
   }
 
   @Test
