@@ -50,6 +50,8 @@ class CleanupPolicyTest {
       }
       try (var producer = Clients.createProducer(cluster, Map.of())) {
         var _ = producer.send(new ProducerRecord<>("table", "deleted", null));
+        // A log's last record is never removed.
+        var _ = producer.send(new ProducerRecord<>("table", "zstd", "zstd"));
         var _ = producer.send(new ProducerRecord<>("events", 0, 1L, "key", "expired"));
         var _ = producer.send(new ProducerRecord<>("events", "key", "recent"));
       }
