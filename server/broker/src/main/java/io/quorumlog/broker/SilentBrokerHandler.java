@@ -2,6 +2,8 @@ package io.quorumlog.broker;
 
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.common.config.Setting;
+import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaServer;
 import io.quorumlog.protocol.KafkaUuids;
@@ -10,10 +12,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.MetadataRequestData;
-import io.quorumlog.metadata.MetadataDelta;
-import io.quorumlog.metadata.BrokerRegistration;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.jspecify.annotations.Nullable;
 
 /** Frees this broker's clients from fenced brokers whose connections nobody has closed. */
 final class SilentBrokerHandler {

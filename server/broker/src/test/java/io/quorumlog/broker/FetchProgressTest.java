@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fetch responses from which every stock consumer can advance in all its partitions. */

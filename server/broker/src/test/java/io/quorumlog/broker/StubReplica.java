@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.ReadableLog;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import io.quorumlog.storage.AbortedTransaction;
 import org.apache.kafka.common.protocol.Errors;
 
 /** A replica with an in-memory log, whose role and high watermark the test controls. */

@@ -3,8 +3,8 @@ package io.quorumlog.protocol;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import java.util.function.BooleanSupplier;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 
 /**
  * The transactional producers that cannot be waiting for a fenced group coordinator, because they

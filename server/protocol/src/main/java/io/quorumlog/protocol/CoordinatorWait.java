@@ -10,6 +10,7 @@ import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ final class CoordinatorWait {
   /** Runs from an AddOffsetsToTxn request until EndTxn. */
   private final Watch transactionWatch = new Watch();
 
-  /** Runs from a lookup that has found no coordinator until the next lookup. */
+  /** Runs from a lookup that has found no coordinator until the next lookup of a group. */
   private final Watch lookupWatch = new Watch();
 
   CoordinatorWait(
@@ -50,7 +51,9 @@ final class CoordinatorWait {
               () -> true,
               caches.createStalenessCheck(request.transactionalId(), request.groupId()));
       case EndTxnRequestData _ -> transactionWatch.cancel();
-      case FindCoordinatorRequestData _ -> lookupWatch.cancel();
+      case FindCoordinatorRequestData request
+          when request.keyType() == CoordinatorType.GROUP.id() ->
+          lookupWatch.cancel();
       case null, default -> {}
     }
   }

@@ -51,6 +51,7 @@ class CompactionScenarioTest {
       restartBroker(cluster.getLeaderId(partition));
     }
     produceRecord("a", null);
+    produceRecord("c", "c0");
     waitForCompaction();
 
     cluster.getBroker(3).getMachine().losePower();
@@ -58,7 +59,7 @@ class CompactionScenarioTest {
     restartBroker(3);
 
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
-      assertThat(readRecords(brokerId)).containsExactly("5:b=b2");
+      assertThat(readRecords(brokerId)).containsExactly("5:b=b2", "7:c=c0");
       for (int leaderEpoch = 0; leaderEpoch <= getLog(1).getLastEpoch(); leaderEpoch++) {
         assertThat(getLog(brokerId).findEpochEnd(leaderEpoch))
             .isEqualTo(getLog(1).findEpochEnd(leaderEpoch));
@@ -100,6 +101,7 @@ class CompactionScenarioTest {
     }
     waitForCompaction();
     produceRecord("key0", null);
+    produceRecord("last", "value");
     cluster.getBroker(3).getMachine().losePower();
     cluster.getBroker(3).getMachine().getDisk().wipe();
     restartBroker(3);
@@ -258,14 +260,15 @@ class CompactionScenarioTest {
     cluster.getSimulator().runFor(Duration.ofSeconds(40));
     produceRecord("a", "a2");
     produceRecord("b", null);
+    produceRecord("c", "c0");
     waitForCompaction();
-    assertRecordsOnAllReplicas("0:a=a0", "1:a=a1", "2:b=b0", "3:a=a2", "4:b=null");
+    assertRecordsOnAllReplicas("0:a=a0", "1:a=a1", "2:b=b0", "3:a=a2", "4:b=null", "5:c=c0");
 
     waitForCompaction();
-    assertRecordsOnAllReplicas("1:a=a1", "2:b=b0", "3:a=a2", "4:b=null");
+    assertRecordsOnAllReplicas("1:a=a1", "2:b=b0", "3:a=a2", "4:b=null", "5:c=c0");
 
     cluster.getSimulator().runFor(Duration.ofSeconds(45));
-    assertRecordsOnAllReplicas("3:a=a2");
+    assertRecordsOnAllReplicas("3:a=a2", "5:c=c0");
   }
 
   @Test

@@ -133,13 +133,16 @@ class RetentionScenarioTest {
     cluster.getBroker(1).getMachine().crash();
     cluster.getBroker(1).start();
     runForSeconds(10);
-    assertThat(cluster.produceRecord(1, partition, tombstone, Acks.ALL).error())
-        .isEqualTo(Errors.NONE);
+    String last = new KeyedValue("last", false, "last-id").format();
+    for (String value : List.of(tombstone, last)) {
+      assertThat(cluster.produceRecord(1, partition, value, Acks.ALL).error())
+          .isEqualTo(Errors.NONE);
+    }
     runForSeconds(5);
 
     clock.jumpWallClock(Duration.ofDays(365));
     runForSeconds(5);
-    assertThat(cluster.readCommittedValues(partition)).containsExactly(tombstone);
+    assertThat(cluster.readCommittedValues(partition)).containsExactly(tombstone, last);
 
     cluster
         .getNodes()

@@ -53,7 +53,8 @@ final class WatchdogTable {
 
   /** Returns a positive entry that differs from the earlier permits for any descriptor. */
   int createEntry(SocketKind kind) {
-    return (entrySequence.incrementAndGet() << KIND_BITS | (kind.ordinal() + 1)) & Integer.MAX_VALUE;
+    return (entrySequence.incrementAndGet() << KIND_BITS | (kind.ordinal() + 1))
+        & Integer.MAX_VALUE;
   }
 
   static SocketKind getKind(int entry) {

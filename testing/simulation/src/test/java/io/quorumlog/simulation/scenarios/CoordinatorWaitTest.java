@@ -11,7 +11,10 @@ import io.quorumlog.simulation.client.TransactionRequests;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,11 +73,18 @@ class CoordinatorWaitTest {
     scenario =
         new Scenario(Scenario.createBuilder().setting("offsets.topic.replication.factor", 1));
     String groupId = findKeyOfCoordinator();
-    var lookups = new OffsetRequests(createClient(software), 1);
+    SimulatedClient client = createClient(software);
+    var lookups = new OffsetRequests(client, 1);
     Consumer<Consumer<Outcome<Leader>>> lookup =
         callback -> lookups.findCoordinator(groupId, callback);
     scenario.crashAndFence(COORDINATOR_ID);
     assertThat(scenario.callClient(lookup).error()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+    var transactionLookup =
+        new FindCoordinatorRequestData().setKeyType(CoordinatorType.TRANSACTION.id()).setKey("id");
+    scenario.<FindCoordinatorResponseData>callClient(
+        callback ->
+            client.sendRequest(
+                1, transactionLookup, 2, FindCoordinatorResponseData.class, callback));
     scenario.runForMillis(10_000);
     assertThat(getDisconnectionCount()).isZero();
 
