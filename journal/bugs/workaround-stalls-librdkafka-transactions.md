@@ -13,12 +13,14 @@ In the second case it closed too early. librdkafka gives up after three failed l
 | Event | Disconnection |
 |---|---|
 | A broker was fenced since the producer started, or this coordinator has not seen its start | Once for each group, if EndTxn does not follow within 1.5 s |
-| A lookup found no group coordinator, and none has followed on that connection | 1.5 s after the group has one. Not for a consumer, or a producer without idempotence |
+| The group had no coordinator after AddOffsetsToTxn | 1.5 s after it has one |
+| A lookup found no group coordinator, and none has followed on that connection | 4.5 s after the group has one, for a producer that has also lost its transaction coordinator. Not for a consumer, or a producer without idempotence |
 
 | Considered | Why not |
 |---|---|
 | Only fencings since the connection was opened | One crash can take both coordinators, so the fencing precedes the connection |
 | Cancelling the timer when the offsets are verified | That joins the coordinators of two brokers to a connection, for one client's defect |
+| Closing only the lookup's connection | Built first, and freed the producer in one of two runs. By the client's source, it sends no lookup if that was its only usable connection |
 | Holding the lookup until there is a coordinator | Produce responses would wait behind it |
 | `COORDINATOR_LOAD_IN_PROGRESS` for the lookup | By librdkafka's source, its consumers report that to the application |
 

@@ -2,8 +2,10 @@ package io.quorumlog.broker;
 
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.common.config.Setting;
+import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaServer;
 import io.quorumlog.protocol.KafkaUuids;
@@ -45,6 +47,14 @@ final class SilentBrokerHandler {
     services
         .session()
         .setSilenceListener(new SilentBrokerHandler(services, server)::releaseClients);
+    server.setGroupCoordinatorTest(
+        groupId -> {
+          TopicImage topic = services.metadata().getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+          return topic == null
+              || topic.getLeaderId(
+                      GroupRouter.computePartitionIndex(groupId, topic.getPartitionCount()))
+                  != PartitionState.NO_LEADER;
+        });
     services
         .metadata()
         .addListener(

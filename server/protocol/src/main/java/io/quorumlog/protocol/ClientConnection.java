@@ -14,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -105,8 +104,8 @@ final class ClientConnection implements ConnectionHandler {
     release = new ClientRelease(server.acceptsDuplicates());
     coordinatorWait =
         new CoordinatorWait(
-            server.getLoop(),
-            server.getCoordinatorCaches(),
+            server,
+            release,
             inFlightRequests::isEmpty,
             () ->
                 abortConnection(
@@ -652,13 +651,6 @@ final class ClientConnection implements ConnectionHandler {
     if (isOpen() && hasCapacity != readEnabled) {
       readEnabled = hasCapacity;
       transport.setReadEnabled(hasCapacity);
-    }
-  }
-
-  /** Implements {@link RequestContext#handleMissingGroupCoordinator}. */
-  void handleMissingGroupCoordinator(BooleanSupplier hasCoordinator) {
-    if (open && profile.getBehavior().waitsForUnlistedGroupCoordinator()) {
-      coordinatorWait.watchLookup(hasCoordinator, release::permitsIdleDisconnection);
     }
   }
 }

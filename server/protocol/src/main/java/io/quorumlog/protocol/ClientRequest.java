@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -351,11 +350,6 @@ final class ClientRequest implements RequestContext {
   @Override
   public void closeAfterResponse(String reason) {
     closeReason = reason;
-  }
-
-  @Override
-  public void handleMissingGroupCoordinator(BooleanSupplier hasCoordinator) {
-    connection.handleMissingGroupCoordinator(hasCoordinator);
   }
 
   void resumeReading() {

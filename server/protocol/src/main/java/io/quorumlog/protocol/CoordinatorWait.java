@@ -1,7 +1,6 @@
 package io.quorumlog.protocol;
 
 import io.quorumlog.common.Timing;
-import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Timer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -22,87 +21,116 @@ final class CoordinatorWait {
   /** librdkafka looks for another coordinator only after it has waited for a second. */
   private static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  private final EventLoop loop;
-  private final CoordinatorCaches caches;
+  /**
+   * Closing the connection of a lookup is the last resort. If the client has no other one for its
+   * next lookup, it sends none, and ignores further disconnections for a second.
+   */
+  private static final long LOOKUP_WAIT_NANOS = 3 * MIN_WAIT_NANOS;
+
+  private final KafkaServer server;
+  private final ClientRelease release;
   private final BooleanSupplier isIdle;
   private final Runnable disconnection;
 
   /** Runs from an AddOffsetsToTxn request until EndTxn. */
-  private final Watch transactionWatch = new Watch();
+  private @Nullable Watch transactionWatch;
 
-  /** Runs from a lookup that has found no coordinator until the next lookup of a group. */
-  private final Watch lookupWatch = new Watch();
+  /** Runs from the lookup of a group without a coordinator until the next lookup of a group. */
+  private @Nullable Watch lookupWatch;
 
   CoordinatorWait(
-      EventLoop loop, CoordinatorCaches caches, BooleanSupplier isIdle, Runnable disconnection) {
-    this.loop = loop;
-    this.caches = caches;
+      KafkaServer server, ClientRelease release, BooleanSupplier isIdle, Runnable disconnection) {
+    this.server = server;
+    this.release = release;
     this.isIdle = isIdle;
     this.disconnection = disconnection;
   }
 
   void recordRequest(@Nullable ApiMessage body) {
+    CoordinatorCaches caches = server.getCoordinatorCaches();
     switch (body) {
       case InitProducerIdRequestData request
           when request.transactionalId() != null && request.producerId() < 0 ->
           caches.recordNewInstance(request.transactionalId());
-      case AddOffsetsToTxnRequestData request ->
-          transactionWatch.start(
-              () -> true,
-              caches.createStalenessCheck(request.transactionalId(), request.groupId()));
-      case EndTxnRequestData _ -> transactionWatch.cancel();
+      case AddOffsetsToTxnRequestData request -> {
+        cancelWatch(transactionWatch);
+        BooleanSupplier isStale =
+            caches.createStalenessCheck(request.transactionalId(), request.groupId());
+        transactionWatch =
+            new Watch(
+                request.groupId(),
+                MIN_WAIT_NANOS,
+                wasMissing -> isStale.getAsBoolean() || wasMissing);
+      }
+      case EndTxnRequestData _ -> cancelWatch(transactionWatch);
       case FindCoordinatorRequestData request
-          when request.keyType() == CoordinatorType.GROUP.id() ->
-          lookupWatch.cancel();
+          when request.keyType() == CoordinatorType.GROUP.id() -> {
+        cancelWatch(lookupWatch);
+        // librdkafka uses no batched version.
+        if (!server.hasGroupCoordinator(request.key())) {
+          lookupWatch =
+              new Watch(request.key(), LOOKUP_WAIT_NANOS, _ -> release.permitsIdleDisconnection());
+        }
+      }
       case null, default -> {}
     }
   }
 
-  /** See {@link RequestContext#handleMissingGroupCoordinator}. */
-  void watchLookup(BooleanSupplier hasCoordinator, BooleanSupplier permitsDisconnection) {
-    lookupWatch.start(hasCoordinator, permitsDisconnection);
-  }
-
   void cancel() {
-    transactionWatch.cancel();
-    lookupWatch.cancel();
+    cancelWatch(transactionWatch);
+    cancelWatch(lookupWatch);
   }
 
-  private final class Watch {
-    private @Nullable Timer timer;
+  private static void cancelWatch(@Nullable Watch watch) {
+    if (watch != null) {
+      watch.timer.cancel();
+    }
+  }
 
-    /**
-     * Disconnects the client if {@code needsDisconnection} holds {@link #MIN_WAIT_NANOS} after the
-     * connection was found idle while {@code isReady} held. Until then it repeats both checks.
-     */
-    void start(BooleanSupplier isReady, BooleanSupplier needsDisconnection) {
-      cancel();
-      Runnable repetition = () -> start(isReady, needsDisconnection);
-      Runnable decision =
-          () -> {
-            if (isIdle.getAsBoolean() && needsDisconnection.getAsBoolean()) {
-              disconnection.run();
-            } else {
-              repetition.run();
-            }
-          };
-      timer =
-          loop.schedule(
-              Timing.RETRY_BACKOFF_NANOS,
-              () -> {
-                if (isIdle.getAsBoolean() && isReady.getAsBoolean()) {
-                  timer = loop.schedule(MIN_WAIT_NANOS, decision);
-                } else {
-                  repetition.run();
-                }
-              });
+  @FunctionalInterface
+  private interface Condition {
+    /** {@code wasMissing} tells whether the group has had no coordinator during the watch. */
+    boolean needsDisconnection(boolean wasMissing);
+  }
+
+  /**
+   * Tests its condition {@code waitNanos} after the connection was found idle while the group had a
+   * coordinator, and repeats that until it has disconnected the client.
+   */
+  private final class Watch {
+    private final String groupId;
+    private final long waitNanos;
+    private final Condition condition;
+    private boolean wasMissing;
+    private Timer timer;
+
+    Watch(String groupId, long waitNanos, Condition condition) {
+      this.groupId = groupId;
+      this.waitNanos = waitNanos;
+      this.condition = condition;
+      wasMissing = !server.hasGroupCoordinator(groupId);
+      timer = server.getLoop().schedule(Timing.RETRY_BACKOFF_NANOS, this::startWait);
     }
 
-    void cancel() {
-      if (timer != null) {
-        timer.cancel();
-        timer = null;
+    private void startWait() {
+      timer =
+          checkReady()
+              ? server.getLoop().schedule(waitNanos, this::finishWait)
+              : server.getLoop().schedule(Timing.RETRY_BACKOFF_NANOS, this::startWait);
+    }
+
+    private void finishWait() {
+      if (checkReady() && condition.needsDisconnection(wasMissing)) {
+        disconnection.run();
+      } else {
+        startWait();
       }
+    }
+
+    private boolean checkReady() {
+      boolean hasCoordinator = server.hasGroupCoordinator(groupId);
+      wasMissing |= !hasCoordinator;
+      return hasCoordinator && isIdle.getAsBoolean();
     }
   }
 }

@@ -53,6 +53,7 @@ public final class KafkaServer {
   private final int maxRequestBytes;
   private final boolean acceptsDuplicates;
   private final CoordinatorCaches coordinatorCaches = new CoordinatorCaches();
+  private Predicate<String> hasGroupCoordinator = _ -> true;
   private int maxConnectionCount;
   private final TokenBucket connectionRate;
   private final RequestTimer requestTimer;
@@ -165,6 +166,15 @@ public final class KafkaServer {
   /** Notes that Metadata responses omit a broker that they have listed. */
   public void handleBrokerFencing() {
     coordinatorCaches.recordFencing();
+  }
+
+  /** Sets the test whether the group with an id has a coordinator. */
+  public void setGroupCoordinatorTest(Predicate<String> hasGroupCoordinator) {
+    this.hasGroupCoordinator = hasGroupCoordinator;
+  }
+
+  boolean hasGroupCoordinator(String groupId) {
+    return hasGroupCoordinator.test(groupId);
   }
 
   CoordinatorCaches getCoordinatorCaches() {

@@ -6,7 +6,6 @@ import io.quorumlog.runtime.CompositeOutput;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -165,12 +164,6 @@ public interface RequestContext {
   default long getDataIdleNanos() {
     return Long.MAX_VALUE;
   }
-
-  /**
-   * Notes that this request has found no coordinator for a group. A client that then stops asking
-   * is disconnected once {@code hasCoordinator} holds.
-   */
-  default void handleMissingGroupCoordinator(BooleanSupplier hasCoordinator) {}
 
   /** Closes the connection once the response to this request has been sent. */
   default void closeAfterResponse(String reason) {}

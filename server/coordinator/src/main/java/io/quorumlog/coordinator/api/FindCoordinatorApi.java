@@ -4,7 +4,6 @@ import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
-import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replicas;
@@ -97,9 +96,6 @@ public final class FindCoordinatorApi {
     }
     int partitionIndex = GroupRouter.computePartitionIndex(key, topic.getPartitionCount());
     BrokerRegistration leader = image.getBroker(topic.getLeaderId(partitionIndex));
-    if (leader == null && !isTransaction) {
-      context.handleMissingGroupCoordinator(() -> hasLeader(partitionIndex));
-    }
     if (leader == null || !leader.hasListener(listenerName)) {
       return createError(
           key,
@@ -113,11 +109,6 @@ public final class FindCoordinatorApi {
         .setNodeId(leader.brokerId())
         .setHost(leader.getClientEndpoint(listenerName).host())
         .setPort(leader.getClientEndpoint(listenerName).port());
-  }
-
-  private boolean hasLeader(int partitionIndex) {
-    TopicImage topic = metadata.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
-    return topic != null && topic.getLeaderId(partitionIndex) != PartitionState.NO_LEADER;
   }
 
   private static Coordinator createError(String key, Errors error, String message) {

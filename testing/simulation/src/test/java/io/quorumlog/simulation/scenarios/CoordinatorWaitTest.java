@@ -26,6 +26,7 @@ class CoordinatorWaitTest {
   private Scenario scenario = new Scenario();
   private TransactionRequests requests;
   private ProducerIdentity producer;
+  private String groupId = "group";
 
   @Test
   void keepsConnectionOfSlowTransactionsWithoutFencing() {
@@ -72,7 +73,7 @@ class CoordinatorWaitTest {
       String software, boolean repeatsLookup, int expectedCount) {
     scenario =
         new Scenario(Scenario.createBuilder().setting("offsets.topic.replication.factor", 1));
-    String groupId = findKeyOfCoordinator();
+    groupId = findKeyOfBroker(COORDINATOR_ID);
     SimulatedClient client = createClient(software);
     var lookups = new OffsetRequests(client, 1);
     Consumer<Consumer<Outcome<Leader>>> lookup =
@@ -97,9 +98,31 @@ class CoordinatorWaitTest {
     assertThat(getDisconnectionCount()).isEqualTo(expectedCount);
   }
 
+  @Test
+  void disconnectsTransactionOnlyOnceItsGroupHasCoordinator() {
+    scenario =
+        new Scenario(
+            Scenario.createBuilder()
+                .setting("offsets.topic.replication.factor", 1)
+                .setting("offsets.topic.num.partitions", 20));
+    groupId = findKeyOfBroker(4);
+    scenario.crashAndFence(4);
+    startProducer("librdkafka");
+    runTransaction(
+        () -> {
+          scenario.runForMillis(10_000);
+          assertThat(getDisconnectionCount()).isZero();
+          scenario.startStoppedNodes();
+          scenario.runForMillis(10_000);
+        });
+
+    assertThat(getDisconnectionCount()).isOne();
+  }
+
   private void startProducer(String software) {
     SimulatedClient client = createClient(software);
-    requests = new TransactionRequests(client, findKeyOfCoordinator(), /* usesVersion2= */ false);
+    requests =
+        new TransactionRequests(client, findKeyOfBroker(COORDINATOR_ID), /* usesVersion2= */ false);
     identifyClient();
     producer =
         repeatRequest(
@@ -110,7 +133,7 @@ class CoordinatorWaitTest {
   private void runTransaction(Runnable stall) {
     identifyClient();
     this.<Boolean>repeatRequest(
-        callback -> requests.addGroup(COORDINATOR_ID, producer, "group", callback));
+        callback -> requests.addGroup(COORDINATOR_ID, producer, groupId, callback));
     stall.run();
     identifyClient();
     this.<ProducerIdentity>repeatRequest(
@@ -129,10 +152,10 @@ class CoordinatorWaitTest {
     return client;
   }
 
-  private String findKeyOfCoordinator() {
+  private String findKeyOfBroker(int brokerId) {
     return IntStream.range(0, 1000)
         .mapToObj(index -> "key-" + index)
-        .filter(key -> scenario.cluster.getCoordinatorId(key) == COORDINATOR_ID)
+        .filter(key -> scenario.cluster.getCoordinatorId(key) == brokerId)
         .findFirst()
         .orElseThrow();
   }
