@@ -140,9 +140,11 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
   }
 
   /**
+   * Returns a copy in which {@code brokerId} has exactly {@code overrides}.
+   *
    * @throws MalformedMessageException if a value is invalid, which the controller never stores
    */
-  BrokerConfigs replaceOverrides(int brokerId, Map<String, String> overrides) {
+  public BrokerConfigs replaceOverrides(int brokerId, Map<String, String> overrides) {
     try {
       ALL.stream()
           .filter(setting -> overrides.containsKey(setting.key()))

@@ -38,6 +38,6 @@ final class LedPartitions {
   }
 
   void removeEndedLeaderships() {
-    transfersById.values().removeIf(transfers -> !transfers.getPartition().isLeading());
+    transfersById.values().removeIf(transfers -> !transfers.getPartition().isReadable());
   }
 }

@@ -206,6 +206,11 @@ final class ObjectCatalog {
         : null;
   }
 
+  /** Returns the spans that end above {@code offset}. */
+  List<Span> listSpansFrom(long offset) {
+    return spans.subList(findSpanIndex(offset), spans.size());
+  }
+
   /** Returns the spans from the one that has {@code offset} to the first gap. */
   List<Span> listAdjacentSpans(long offset) {
     int fromIndex = findSpanIndex(offset);

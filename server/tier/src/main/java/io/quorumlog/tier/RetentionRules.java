@@ -9,8 +9,9 @@ import java.util.List;
 
 /**
  * Decides, one whole object at a time, what a partition's settings let it remove. Retention stops
- * at an absent object, whose age and size are unknown. Without a listing, the remote records can
- * only expire together.
+ * at the start offset, above which an object may be from an undone history. Replication applies it
+ * to the local log once no record is remote. The age of absent objects is known only from a
+ * summary.
  */
 final class RetentionRules {
   private final PartitionLog log;
@@ -40,11 +41,13 @@ final class RetentionRules {
     if (!config.deletionEnabled() || log.getRemoteOffsetCount() == 0) {
       return offset;
     }
+    long limitOffset = findSummaryLimit();
     if (!partition.isListed()) {
-      return haveAllRemoteRecordsExpired() ? log.getStartOffset() : offset;
+      return haveAllRemoteRecordsExpired() ? log.getStartOffset() : Math.max(offset, limitOffset);
     }
-    List<Span> spans = catalog.listAdjacentSpans(offset);
-    return Math.max(offset, Math.max(findAgeLimit(spans), findSizeLimit(spans)));
+    limitOffset = Math.max(limitOffset, findAgeLimit(catalog.listAdjacentSpans(offset)));
+    limitOffset = Math.max(limitOffset, findSizeLimit(catalog.listSpansFrom(offset)));
+    return Math.max(offset, limitOffset);
   }
 
   /** Returns the uploaded spans whose local batches have passed the local retention. */
@@ -68,11 +71,21 @@ final class RetentionRules {
 
   private boolean haveAllRemoteRecordsExpired() {
     RemoteSummary summary = log.getRemoteSummary();
-    return (config.retentionBytes() >= 0 && hasLocalBytes(0, config.retentionBytes()))
-        || (summary != null
-            && summary.coversRemoteRecords(log)
-            && summary.isLastBatchDated()
-            && isOlder(summary.maxTimestampMillis(), config.retentionMillis()));
+    return (config.retentionBytes() >= 0 && hasLocalBytes(config.retentionBytes(), 0))
+        || (summary != null && summary.coversRemoteRecords(log) && isExpired(summary));
+  }
+
+  private boolean isExpired(RemoteSummary summary) {
+    return summary.isLastBatchDated()
+        && isOlder(summary.maxTimestampMillis(), config.retentionMillis());
+  }
+
+  /** Lets retention pass a lost object, at most one retention period late. */
+  private long findSummaryLimit() {
+    RemoteSummary summary = partition.getOldestSummary();
+    return summary != null && isExpired(summary)
+        ? Math.min(summary.endOffset(), log.getStartOffset())
+        : 0;
   }
 
   private boolean isOlder(Span span, long ageMillis) {
@@ -86,7 +99,7 @@ final class RetentionRules {
   /** Records without a timestamp expire with the next dated record. */
   private long findAgeLimit(List<Span> spans) {
     return spans.stream()
-        .takeWhile(span -> isOlder(span, config.retentionMillis()))
+        .takeWhile(span -> isRemote(span) && isOlder(span, config.retentionMillis()))
         .filter(span -> span.object().isLastBatchDated())
         .filter(span -> span.endOffset() == span.object().endOffset())
         .mapToLong(Span::endOffset)
@@ -94,25 +107,42 @@ final class RetentionRules {
         .orElse(0);
   }
 
-  /** Each offset counts once: by its span, or else by the local batches after the last span. */
-  private long findSizeLimit(List<Span> spans) {
-    long limitOffset = 0;
-    if (config.retentionBytes() >= 0) {
-      long retainedBytes = spans.stream().mapToLong(Span::getMinBytes).sum();
-      for (Span span : spans) {
-        retainedBytes -= span.getMinBytes();
-        if (!hasLocalBytes(spans.getLast().endOffset(), config.retentionBytes() - retainedBytes)) {
-          break;
-        }
-        limitOffset = span.endOffset();
-      }
-    }
-    return limitOffset;
+  private boolean isRemote(Span span) {
+    return span.endOffset() <= log.getStartOffset();
   }
 
-  /** Returns whether committed local batches from {@code fromOffset} on have {@code minBytes}. */
-  private boolean hasLocalBytes(long fromOffset, long minBytes) {
-    return minBytes <= 0
-        || log.findOffsetRetainingBytes(minBytes) >= Math.max(fromOffset, log.getStartOffset() + 1);
+  /** An absent object counts as empty, so it goes only if the later records have enough bytes. */
+  private long findSizeLimit(List<Span> spans) {
+    if (config.retentionBytes() < 0) {
+      return 0;
+    }
+    long limitOffset = log.getStartOffset();
+    long retainedBytes = 0;
+    long uploadedBytes = countUploadedLocalBytes(spans);
+    for (Span span : spans.reversed()) {
+      if (isRemote(span)) {
+        if (hasLocalBytes(config.retentionBytes() - retainedBytes, uploadedBytes)) {
+          return limitOffset;
+        }
+        retainedBytes += span.getMinBytes();
+        limitOffset = span.startOffset();
+      }
+    }
+    return hasLocalBytes(config.retentionBytes() - retainedBytes, uploadedBytes) ? limitOffset : 0;
+  }
+
+  /** An object counts only as far as the log's own estimate confirms its size. */
+  private long countUploadedLocalBytes(List<Span> spans) {
+    return Math.min(
+        spans.stream().filter(span -> !isRemote(span)).mapToLong(Span::getMinBytes).sum(),
+        log.getSizeBytes() - log.estimateBytesFrom(log.getHighWatermark()));
+  }
+
+  /**
+   * Returns whether the committed local batches, at least {@code knownBytes}, have {@code
+   * minBytes}.
+   */
+  private boolean hasLocalBytes(long minBytes, long knownBytes) {
+    return minBytes <= knownBytes || log.findOffsetRetainingBytes(minBytes) > log.getStartOffset();
   }
 }

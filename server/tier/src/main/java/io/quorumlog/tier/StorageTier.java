@@ -6,7 +6,10 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What request handlers use of the storage tier. Each {@code leader} leads at the call. */
+/**
+ * What request handlers use of the storage tier. Each {@code leader} leads at the call. That of
+ * {@link #readRecords} may be unconfirmed.
+ */
 public interface StorageTier {
   /** Returns whether this broker has an object store. */
   boolean isConfigured();

@@ -4,6 +4,7 @@ import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.PartitionLog;
+import io.quorumlog.storage.RemoteSummary;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,7 @@ final class TieredPartition {
   private boolean isListing;
   private boolean hasLoggedAbsence;
   private long nextListingNanos;
+  private @Nullable RemoteSummary oldestSummary;
 
   /** When the last successful listing ended, or 0. */
   private long listedNanos;
@@ -48,7 +50,27 @@ final class TieredPartition {
 
   /** Returns whether the replica leads in the same epoch, so that its log has only grown. */
   boolean isLeading() {
-    return replica.isLeader() && replica.getLeaderEpoch() == leaderEpoch;
+    return replica.isLeader() && isReadable();
+  }
+
+  /** Like {@link #isLeading}, but also true while that leadership is unconfirmed. */
+  boolean isReadable() {
+    return (replica.isLeader() || replica.isUnconfirmedLeader())
+        && replica.getLeaderEpoch() == leaderEpoch;
+  }
+
+  /** Returns the first summary of this leadership that covers the earliest offset, or null. */
+  @Nullable RemoteSummary getOldestSummary() {
+    if (!coversEarliestOffset(oldestSummary)) {
+      oldestSummary = coversEarliestOffset(log.getRemoteSummary()) ? log.getRemoteSummary() : null;
+    }
+    return oldestSummary;
+  }
+
+  private boolean coversEarliestOffset(@Nullable RemoteSummary summary) {
+    return summary != null
+        && summary.startOffset() <= log.getEarliestOffset()
+        && log.getEarliestOffset() < summary.endOffset();
   }
 
   Replica getReplica() {
@@ -119,7 +141,7 @@ final class TieredPartition {
   }
 
   void handleReadFailure(RemoteObject object, IOException failure) {
-    if (!isLeading()) {
+    if (!isReadable()) {
       return;
     }
     if (failure instanceof DamagedObjectException) {
@@ -139,7 +161,7 @@ final class TieredPartition {
   private void handleListing(long startNanos, @Nullable List<String> names) {
     isListing = false;
     nextListingNanos = environment.loop().getNanos() + MIN_LISTING_INTERVAL_NANOS;
-    if (names != null && isLeading()) {
+    if (names != null && isReadable()) {
       listedNanos = environment.loop().getNanos();
       listingStartNanos = startNanos;
       catalog.applyListing(

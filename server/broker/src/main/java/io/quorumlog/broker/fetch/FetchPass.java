@@ -425,6 +425,11 @@ final class FetchPass {
             partition.getVisibleEndOffset(log),
             limitBytes,
             partition.createWakeUpTask());
+    if (records == null && !leader.isLeader()) {
+      // The load continues. An empty response would keep the client from a successor.
+      addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
+      return false;
+    }
     if (records == null) {
       return true;
     }

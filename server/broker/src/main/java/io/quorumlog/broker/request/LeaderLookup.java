@@ -61,7 +61,7 @@ public final class LeaderLookup {
     return replica != null
             && replica.isUnconfirmedLeader()
             && (expectedLeaderEpoch < 0 || expectedLeaderEpoch == replica.getLeaderEpoch())
-            && offset >= replica.getLog().getStartOffset()
+            && offset >= replica.getLog().getEarliestOffset()
             && offset < replica.getLog().getHighWatermark()
         ? replica
         : null;

@@ -7,6 +7,7 @@ import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.TopicDefaults;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.ProtocolSettings;
 import io.quorumlog.protocol.admin.AdminRequest;
 import java.nio.charset.StandardCharsets;
@@ -57,7 +58,15 @@ final class BrokerConfigChanges {
       throw Errors.BROKER_ID_NOT_REGISTERED.exception(
           "Broker %d is not registered.".formatted(brokerId));
     }
-    return List.of(new MetadataRecord.SetBrokerConfig(brokerId, overrides));
+    var change = new MetadataRecord.SetBrokerConfig(brokerId, overrides);
+    List<TopicImage> tieredTopics =
+        RemoteStorageRules.listTopicsInheritingCompaction(image, change);
+    if (!tieredTopics.isEmpty()) {
+      throw Errors.INVALID_CONFIG.exception(
+          "log.cleanup.policy cannot include compact while %d topics with remote.storage.enable inherit it, such as %s. Set their cleanup.policy first."
+              .formatted(tieredTopics.size(), tieredTopics.getFirst().getName()));
+    }
+    return List.of(change);
   }
 
   /** Returns no records if the location stays the same, or its broker is not registered. */

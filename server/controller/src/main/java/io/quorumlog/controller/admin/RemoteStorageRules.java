@@ -1,11 +1,15 @@
 package io.quorumlog.controller.admin;
 
 import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataRecord.SetBrokerConfig;
 import io.quorumlog.metadata.RemoteStorageConfig;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicDefaults;
+import io.quorumlog.metadata.TopicImage;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.protocol.Errors;
@@ -37,9 +41,7 @@ final class RemoteStorageRules {
           "remote.storage.enable needs feature level %d, but the cluster has level %d."
               .formatted(FeatureLevels.REMOTE_STORAGE, image.getFeatures().level()));
     }
-    Map<String, String> values = new TreeMap<>(defaults.valuesByTopicKey());
-    values.putAll(overrides);
-    if (TopicConfigCatalog.CLEANUP_POLICY.parseValue(values).contains("compact")) {
+    if (hasCompactPolicy(defaults, overrides)) {
       throw Errors.INVALID_CONFIG.exception(
           "remote.storage.enable cannot be combined with cleanup.policy=compact.");
     }
@@ -57,6 +59,29 @@ final class RemoteStorageRules {
     } else if (previous.isEnabled() || previous.isDeletionOrdered()) {
       overrides.put(RemoteStorageConfig.DELETION_ORDERED_KEY, "true");
     }
+  }
+
+  /** Returns the tiered topics that would inherit compaction through {@code change}. */
+  static List<TopicImage> listTopicsInheritingCompaction(
+      ClusterImage image, SetBrokerConfig change) {
+    BrokerConfigs configs = image.getBrokerConfigs();
+    TopicDefaults next =
+        TopicDefaults.extractFrom(
+            configs.replaceOverrides(change.brokerId(), change.configOverrides()));
+    if (!hasCompactPolicy(next, Map.of())
+        || hasCompactPolicy(TopicDefaults.extractFrom(configs), Map.of())) {
+      return List.of();
+    }
+    return image.getTopics().stream()
+        .filter(topic -> topic.getConfig().remote().isEnabled())
+        .filter(topic -> hasCompactPolicy(next, topic.getConfig().overrides()))
+        .toList();
+  }
+
+  private static boolean hasCompactPolicy(TopicDefaults defaults, Map<String, String> overrides) {
+    Map<String, String> values = new TreeMap<>(defaults.valuesByTopicKey());
+    values.putAll(overrides);
+    return TopicConfigCatalog.CLEANUP_POLICY.parseValue(values).contains("compact");
   }
 
   private static void checkLocalRetention(String key, long localLimit, long totalLimit) {

@@ -2,6 +2,7 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.SimulatedObjectStore;
 import io.quorumlog.simulated.SimulatedObjectStore.Operation;
 import io.quorumlog.simulation.ClusterNode;
@@ -234,6 +235,45 @@ class TierFaultTest {
     tier.moveReplicas(4, 5, 1);
 
     assertThat(tier.readValues()).isEqualTo(values);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retention.ms", "retention.bytes"})
+  void expiresLostObjectWhileNewRecordsArrive(String retentionKey) {
+    scenario.cluster.stopCheckingHistory();
+    tier.produceRemoteValues("old", 10);
+    store.getObjects().remove(tier.remote.listObjects().getFirst().key());
+    tier.moveReplicas(2, 3, 1);
+    tier.recovery.configureTopic("local.retention.bytes", "0");
+    tier.recovery.configureTopic(retentionKey, "10000");
+    scenario.runForMillis(2000);
+    assertThat(tier.listOffset(-2).getResult()).isZero();
+
+    for (String value : Scenario.createValues("new", 30)) {
+      scenario.produceValues(value);
+      scenario.runForMillis(400);
+    }
+
+    assertThat(tier.listOffset(-2).getResult()).isBetween(10L, 23L);
+  }
+
+  @Test
+  void servesRemoteRecordsWithoutControllersAndOneFollower() {
+    scenario.cluster.stopCheckingHistory();
+    tier.produceRemoteValues("remote", 10);
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.getMachine(3).crash();
+    scenario.runForMillis(12_000);
+    assertThat(scenario.getReplica(1).isUnconfirmedLeader()).isTrue();
+
+    var reader = new CommittedReader(scenario.client, scenario.partition, 1 << 20);
+    for (int count = 0; count < 20; count++) {
+      scenario.<FetchResponseData.PartitionData>callClient(
+          callback -> reader.fetchValues(1, "", callback));
+      scenario.runForMillis(100);
+    }
+
+    assertThat(reader.getValues()).isEqualTo(Scenario.createValues("remote", 10));
   }
 
   @Test

@@ -116,6 +116,28 @@ class TierProofTest {
     assertThat(tier.readValues()).isEqualTo(values);
   }
 
+  /** With repeated leader epochs, such objects look like those of the local records. */
+  @ParameterizedTest
+  @ValueSource(strings = {"retention.ms", "retention.bytes"})
+  void expiresNoRecordByUnprovenObject(String retentionKey) {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    tier.produceRemoteValues("remote", 4);
+    tier.recovery.configureTopic("remote.log.copy.disable", "true");
+    tier.recovery.configureTopic(retentionKey, "30000");
+    List<String> values = Scenario.createValues("local", 8);
+    boolean expiresByAge = retentionKey.equals("retention.ms");
+    scenario.runForMillis(expiresByAge ? 20_000 : 0);
+    scenario.produceValues(values);
+    int epoch = scenario.getState().leaderEpoch();
+    String name = "%019d_12_%d_%d_1_1_0_50000_20_00000001_00000001.log".formatted(4, epoch, epoch);
+    tier.store.getObjects().put(tier.remote.prefix() + name, new byte[1]);
+
+    scenario.runForMillis(15_000);
+
+    assertThat(tier.listOffset(-2).getResult()).isEqualTo(expiresByAge ? 4 : 0);
+  }
+
   @Test
   void keepsLastValuesThatCompactionAfterBackupHasRemoved() {
     startCluster(new TierScenario());

@@ -45,17 +45,16 @@ class TierSettingsTest {
   }
 
   @Test
-  void ignoresCompactionFromLaterClusterDefault() {
+  void refusesCompactionAsClusterDefaultWhileTieredTopicInheritsIt() {
     var tier = new TierScenario();
     tier.enableTier();
-    tier.scenario.<IncrementalAlterConfigsResponseData>callClient(
-        callback ->
-            new AdminRequests(tier.scenario.client, 4)
-                .changeConfig(
-                    AdminRequests.ALL_BROKERS, "log.cleanup.policy", "compact", callback));
+    assertThat(changeDefaultPolicy(tier, "compact")).isEqualTo(Errors.INVALID_CONFIG);
+
+    tier.recovery.configureTopic("cleanup.policy", "delete");
+    assertThat(changeDefaultPolicy(tier, "compact")).isEqualTo(Errors.NONE);
 
     assertThat(tier.scenario.cluster.getImage().getTopic("orders").getConfig())
-        .matches(config -> !config.compactionEnabled() && !config.deletionEnabled());
+        .matches(config -> !config.compactionEnabled() && config.deletionEnabled());
   }
 
   @Test
@@ -158,6 +157,16 @@ class TierSettingsTest {
     assertThat(tier.changeTopic("remote.storage.enable", "false")).isEqualTo(Errors.INVALID_CONFIG);
     tier.scenario.runForMillis(1000);
     assertThat(tier.readValues()).isEqualTo(values);
+  }
+
+  private static Errors changeDefaultPolicy(TierScenario tier, String policy) {
+    return tier.scenario
+        .<IncrementalAlterConfigsResponseData>callClient(
+            callback ->
+                new AdminRequests(tier.scenario.client, 4)
+                    .changeConfig(
+                        AdminRequests.ALL_BROKERS, "log.cleanup.policy", policy, callback))
+        .error();
   }
 
   /** The topic has 10 remote records and {@code remote.log.delete.on.disable=true}. */
