@@ -68,6 +68,7 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import io.quorumlog.coordinator.api.OlderConnections;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,7 +138,7 @@ public final class GroupCoordinator {
             replicas,
             settings.get(NodeSettings.NODE_ID));
     var batches = new BatchRunner(background.slices(), new ResponseWorker(loop, "group-response"));
-    var discovery = new FindCoordinatorApi(metadata, metadataBarrier, replicas, batches);
+    var discovery = new FindCoordinatorApi(settings.get(NodeSettings.NODE_ID), metadata, metadataBarrier, replicas, batches);
     var classic = new ClassicGroupApis(router, batches, environment.groupLimits());
     var consumer = new ConsumerGroupApis(router, batches, environment.groupLimits());
     var commits =
@@ -150,10 +151,11 @@ public final class GroupCoordinator {
     var fetches = new OffsetFetchApi(router, batches, metadata, metadataBarrier);
     var descriptions = new GroupDescriptionApis(router, batches, metadataBarrier);
     var deletions = new GroupDeletionApis(router, batches, metadata);
+    var olderConnections = new OlderConnections(loop);
     transactions =
         new TransactionApis(
-            router, batches, metadata, settings.get(CoordinatorSettings.MAX_TRANSACTION_TIMEOUT));
-    var transactionalCommits = new TxnOffsetCommitApi(router, batches, metadata, commits);
+            router, batches, metadata, olderConnections, settings.get(CoordinatorSettings.MAX_TRANSACTION_TIMEOUT));
+    var transactionalCommits = new TxnOffsetCommitApi(router, batches, metadata, commits, olderConnections);
     var transactionDescriptions =
         new TransactionDescriptionApis(router, batches, metadata, metadataBarrier, loop);
     apiBindings =

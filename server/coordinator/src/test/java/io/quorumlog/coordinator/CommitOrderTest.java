@@ -6,14 +6,23 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CommitOrderTest {
   private final CoordinatorFixture fixture = new CoordinatorFixture();
   private final GroupClient client = new GroupClient(fixture, "group");
 
-  @Test
-  void refusesMemberCommitThatWasOvertakenOnANewerConnection() {
+  @BeforeEach
+  void useJavaClient() {
+    fixture.clientSoftwareName = "apache-kafka-java";
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"apache-kafka-java", ""})
+  void refusesMemberCommitThatWasOvertakenOnANewerConnection(String softwareName) {
+    fixture.clientSoftwareName = softwareName;
     GroupClient.rebalanceGroup(client);
     long oldConnection = openConnection();
     assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
@@ -83,7 +92,7 @@ class CommitOrderTest {
               commitOffset(othersConnectFirst ? earlyConnections[index] : openConnection(), 0, 25))
           .isTrue();
     }
-    fixture.clientSoftwareName = "";
+    useJavaClient();
     fixture.clientId = "client";
 
     assertThat(commitOffset(oldConnection, 0, 30)).isFalse();
@@ -164,9 +173,22 @@ class CommitOrderTest {
     assertThat(client.readOffset(0)).isEqualTo(3);
   }
 
+  /** kafka-go takes any idle connection for each request, and repeats none. */
   @Test
-  void dropsDelayedCommitIfItsClientClosesTheConnection() {
-    fixture.clientSoftwareName = "librdkafka";
+  void acceptsCommitsOfClientWithConnectionPool() {
+    fixture.clientSoftwareName = "";
+    long[] connections = {openConnection(), openConnection()};
+    for (int offset = 0; offset < 6; offset++) {
+      assertThat(commitOffset(connections[offset % 2], 0, offset)).isTrue();
+    }
+
+    assertThat(client.readOffset(0)).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"librdkafka", ""})
+  void dropsDelayedCommitIfItsClientClosesTheConnection(String softwareName) {
+    fixture.clientSoftwareName = softwareName;
     long oldConnection = openConnection();
     assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
     fixture.connectionOpenNanos = oldConnection;

@@ -225,7 +225,7 @@ final class CoordinatorFixture {
             version,
             emptyResponse,
             connectionOpenNanos == null ? openConnection() : connectionOpenNanos);
-    call.setClientBehavior(ClientBehavior.identifySoftware(clientSoftwareName, ""));
+    call.setClientBehavior(ClientBehavior.identifySoftware(clientSoftwareName, "", ""));
     call.clientId = clientId;
     ApiBinding<?> binding = getBinding(apiKey);
     assertThat((int) call.getApiVersion()).isBetween(binding.minVersion(), binding.maxVersion());

@@ -75,7 +75,7 @@ final class ApiTable {
   private void handleApiVersions(ApiVersionsRequestData request, RequestContext context) {
     context.setClientBehavior(
         ClientBehavior.identifySoftware(
-            request.clientSoftwareName(), request.clientSoftwareVersion()));
+            request.clientSoftwareName(), request.clientSoftwareVersion(), context.getClientId()));
     ApiVersionsResponseData response = new ApiVersionsResponseData();
     if (isAddressedToAnotherNode(request)) {
       response.setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code());

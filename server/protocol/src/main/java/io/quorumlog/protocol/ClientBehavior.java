@@ -1,5 +1,7 @@
 package io.quorumlog.protocol;
 
+import org.apache.kafka.common.protocol.ApiKeys;
+
 /** The library of a connection's client, and every way in which the broker adapts to it. */
 public enum ClientBehavior {
   JAVA,
@@ -11,31 +13,44 @@ public enum ClientBehavior {
   OTHER;
 
   private static final int KAFKAJS_PRODUCE_VERSION = 7;
+  private static final int KAFKAJS_TRANSACTION_VERSION = 1;
+  private static final String JAVA_SOFTWARE_NAME = "apache-kafka-java";
+  private static final String LIBRDKAFKA_DEFAULT_CLIENT_ID = "rdkafka";
   private static final String SARAMA_DEFAULT_CLIENT_ID = "sarama";
 
   /**
    * Identifies a client by its ApiVersions request. A binding of librdkafka may replace {@code
-   * name}, and then usually names the library in {@code version}.
+   * name}, and then usually names the library in {@code version}, or keeps its default {@code
+   * clientId}.
    */
-  public static ClientBehavior identifySoftware(String name, String version) {
+  public static ClientBehavior identifySoftware(String name, String version, String clientId) {
     if (name.contains("rdkafka")
+        || (!name.isEmpty()
+            && !name.equals(JAVA_SOFTWARE_NAME)
+            && clientId.equals(LIBRDKAFKA_DEFAULT_CLIENT_ID))
         || name.startsWith("confluent-kafka-")
-        || version.contains("rdkafka")) {
+        || version.contains("rdkafka")
+        || name.startsWith("ClickHouse")) {
       return LIBRDKAFKA;
     }
     return switch (name) {
-      case "apache-kafka-java" -> JAVA;
+      case JAVA_SOFTWARE_NAME -> JAVA;
       case "" -> UNNAMED;
       default -> OTHER;
     };
   }
 
-  /** Identifies a client without a software name by the header of a Produce request. */
+  /**
+   * Identifies a client without a software name by the header of a Produce, EndTxn or
+   * TxnOffsetCommit request.
+   */
   ClientBehavior identifyProducer(RequestHeader header) {
     if (this != UNNAMED && this != KAFKAJS) {
       return this;
     }
-    return header.version() == KAFKAJS_PRODUCE_VERSION
+    int kafkaJsVersion =
+        header.apiKey() == ApiKeys.PRODUCE ? KAFKAJS_PRODUCE_VERSION : KAFKAJS_TRANSACTION_VERSION;
+    return header.version() == kafkaJsVersion
             && !header.clientId().startsWith(SARAMA_DEFAULT_CLIENT_ID)
         ? KAFKAJS
         : UNNAMED;
@@ -96,9 +111,27 @@ public enum ClientBehavior {
     return this != LIBRDKAFKA;
   }
 
-  /** Whether an administrator's OffsetCommit is repeated after its connection has closed. */
+  /** Whether an administrator's OffsetCommit is known to be repeated on a new connection. */
   public boolean retriesAdminCommit() {
-    return this != LIBRDKAFKA;
+    return this == JAVA;
+  }
+
+  /** Whether a transaction fails if the connection closes during EndTxn or TxnOffsetCommit. */
+  public boolean abandonsTransactionOnDisconnection() {
+    return this == KAFKAJS;
+  }
+
+  /** Whether a client is known to ask another broker after its connection has closed. */
+  public boolean rotatesBrokers() {
+    return this == JAVA || this == LIBRDKAFKA;
+  }
+
+  /**
+   * Whether a consumer is known to find a leader that a redirect names, and to leave it when it
+   * fails.
+   */
+  public boolean followsRedirectToLeader() {
+    return this == JAVA || this == LIBRDKAFKA;
   }
 
   /** Whether a retriable error or a disconnection is known to cause only a refresh and a retry. */

@@ -32,6 +32,12 @@ final class ClientProfile {
   /** Whether this is one of the client's first connections, with only bootstrap requests. */
   private boolean isBootstrapConnection;
 
+  /**
+   * Java 2.0 to 2.3 use the transaction API versions of KafkaJS, but start each connection with
+   * ApiVersions and a later correlation id. KafkaJS sends that request only as its very first.
+   */
+  private boolean hasSharedCorrelationIds;
+
   private long requestCount;
   private long lastDataRequestNanos;
 
@@ -41,7 +47,10 @@ final class ClientProfile {
 
   void recordRequest(RequestHeader header) {
     ApiKeys apiKey = header.apiKey();
-    if (apiKey == ApiKeys.PRODUCE) {
+    hasSharedCorrelationIds |= apiKey == ApiKeys.API_VERSIONS && header.correlationId() > 0;
+    if (apiKey == ApiKeys.PRODUCE
+        || ((apiKey == ApiKeys.END_TXN || apiKey == ApiKeys.TXN_OFFSET_COMMIT)
+            && !hasSharedCorrelationIds)) {
       behavior = behavior.identifyProducer(header);
     }
     hasEpochQuerySinceFetch =

@@ -50,7 +50,7 @@ final class ClientRelease {
 
   private static final int PRODUCER_ID_OFFSET = 43;
   private static final int FIRST_REBOOTSTRAP_VERSION = 13;
-  private static final int FIRST_FETCH_SESSION_VERSION = 7;
+  private static final int FIRST_FETCH_TOPIC_ID_VERSION = 13;
 
   /**
    * The Java client gained this Produce version together with {@link #FIRST_REBOOTSTRAP_VERSION}.
@@ -61,6 +61,7 @@ final class ClientRelease {
   private boolean hasProduced;
   private int produceVersion;
   private boolean hasFetched;
+  private int fetchVersion;
   private boolean hasUnrepeatableBatches;
   private boolean needsRefresh;
 
@@ -80,7 +81,10 @@ final class ClientRelease {
       hasUnrepeatableBatches |= !acceptsDuplicates && !isIdempotent(produce);
       return !hasUnrepeatableBatches;
     }
-    hasFetched |= apiKey == ApiKeys.FETCH;
+    if (apiKey == ApiKeys.FETCH) {
+      hasFetched = true;
+      fetchVersion = header.version();
+    }
     return REPEATABLE_APIS.contains(apiKey);
   }
 
@@ -108,7 +112,12 @@ final class ClientRelease {
   boolean needsDisconnection(ClientBehavior client, boolean isIdle) {
     return needsRefresh
         && !hasUnrepeatableBatches
-        && (hasProduced ? isIdle : !client.refreshesOnFetchSessionError());
+        && (hasProduced ? isIdle : !refreshesOnFetchSessionError(client));
+  }
+
+  /** FETCH_SESSION_TOPIC_ID_ERROR came with topic ids, in Java 3.1. */
+  private boolean refreshesOnFetchSessionError(ClientBehavior client) {
+    return client.refreshesOnFetchSessionError() && fetchVersion >= FIRST_FETCH_TOPIC_ID_VERSION;
   }
 
   /**
@@ -138,8 +147,7 @@ final class ClientRelease {
     }
     if (needsRefresh
         && body instanceof FetchRequestData
-        && version >= FIRST_FETCH_SESSION_VERSION
-        && client.refreshesOnFetchSessionError()) {
+        && refreshesOnFetchSessionError(client)) {
       needsRefresh = false;
       return new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_TOPIC_ID_ERROR.code());
     }

@@ -32,6 +32,7 @@ class KcatTest extends SharedClusterTest {
   @ParameterizedTest
   @CsvSource({
     "karafka,v2.4.0-rdkafka-ruby-v0.17.0-librdkafka-v2.5.0,KAFKA_STORAGE_ERROR",
+    "ClickHouse,25.3,KAFKA_STORAGE_ERROR",
     "librdkafka,1,KAFKA_STORAGE_ERROR",
     "confluent-kafka-python,1,KAFKA_STORAGE_ERROR",
     "apache-kafka-java,1,NOT_COORDINATOR"

@@ -269,10 +269,7 @@ final class FetchPass {
     return hasRecords;
   }
 
-  /**
-   * Sends the client to another broker. One that may have been redirected here is redirected again
-   * if possible, because KafkaJS and librdkafka may stay after an error.
-   */
+  /** Sends the client to another broker. */
   private void addMissingLeaderResult(SessionPartition partition) {
     TopicImage topic = partition.key.findTopic(leaders.getImage());
     int partitionIndex = partition.key.partitionIndex();
@@ -285,18 +282,18 @@ final class FetchPass {
     if (error == Errors.UNKNOWN_TOPIC_OR_PARTITION && topic == null && session.usesTopicIds) {
       error = Errors.UNKNOWN_TOPIC_ID;
     }
-    if (routing.mayHaveBeenRedirected(session.clientRack)) {
+    if (!session.clientRack.isEmpty()) {
       PartitionState state = LeaderLookup.findPartition(topic, partitionIndex);
       if (error == Errors.NOT_LEADER_OR_FOLLOWER
           && state != null
-          && routing.hasRemoteLeader(state)) {
+          && routing.redirectsToLeader(context, session.clientRack, partition.key, state)) {
         // This replica may have stopped serving because of an election that the image lacks.
         var _ = fetch.getLookups().checkMetadataCurrent();
         urgent = true;
         results.add(PartitionResult.ofRedirectToLeader(partition, state.leaderId()));
         return;
       }
-      if (error == Errors.UNKNOWN_LEADER_EPOCH) {
+      if (error == Errors.UNKNOWN_LEADER_EPOCH && isLocalRack) {
         // Java would retry on this follower until its choice expires.
         addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
         return;

@@ -9,6 +9,10 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.broker.request.LeaderLookup;
+import org.apache.kafka.common.protocol.Errors;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -29,6 +33,12 @@ final class RackRouting {
     }
   }
 
+  private record RefusalKey(long connectionOpenNanos, PartitionKey partition) {
+    RefusalKey(RequestContext context, PartitionKey partition) {
+      this(context.getConnectionOpenNanos(), partition);
+    }
+  }
+
   /** The last redirect of one consumer for one partition. */
   private static final class Redirect {
     long fetchOffset;
@@ -38,13 +48,18 @@ final class RackRouting {
   }
 
   private final EventLoop loop;
+  private final MetadataView metadata;
   private final int brokerId;
   private final String rack;
 
   /** Oldest first. */
   private final LinkedHashMap<Key, Redirect> redirects = new LinkedHashMap<>();
 
+  /** The leader epoch in which a consumer with a rack was last sent away, oldest first. */
+  private final LinkedHashMap<RefusalKey, Integer> refusedEpochs = new LinkedHashMap<>();
+
   RackRouting(BrokerServices services) {
+    metadata = services.metadata();
     loop = services.loop();
     brokerId = services.settings().get(NodeSettings.NODE_ID);
     rack = services.settings().get(NodeSettings.RACK);
@@ -56,15 +71,21 @@ final class RackRouting {
   }
 
   /**
-   * Returns whether a redirect may have sent the consumer here: to a follower, or back to what was
-   * then the leader.
+   * Returns whether a consumer that this broker cannot serve is redirected to the leader, in place
+   * of an error. KafkaJS and librdkafka may keep a selected replica after an error. But KafkaJS
+   * refreshes no metadata after a redirect, and then keeps that leader even if it fails. So a
+   * consumer first gets the error, unless it is known to follow redirects and is in this rack.
    */
-  boolean mayHaveBeenRedirected(String clientRack) {
-    return !clientRack.isEmpty() && !rack.isEmpty();
+  boolean redirectsToLeader(
+      RequestContext context, String clientRack, PartitionKey partition, PartitionState state) {
+    return hasRemoteLeader(state)
+        && ((isLocalRack(clientRack) && context.getClientBehavior().followsRedirectToLeader())
+            || Objects.equals(
+                refusedEpochs.get(new RefusalKey(context, partition)), state.leaderEpoch()));
   }
 
   /** Returns whether {@code state} names another broker as the leader. */
-  boolean hasRemoteLeader(PartitionState state) {
+  private boolean hasRemoteLeader(PartitionState state) {
     return state.leaderId() != PartitionState.NO_LEADER && state.leaderId() != brokerId;
   }
 
@@ -85,13 +106,15 @@ final class RackRouting {
         broker -> broker.rack().equals(clientRack) && broker.hasListener(listenerName));
   }
 
-  /** Notes the redirects to followers among {@code results}, which are being sent. */
+  /** Notes the refusals and the redirects to followers among {@code results}, which are sent. */
   void recordResponse(RequestContext context, String clientRack, List<PartitionResult> results) {
-    if (clientRack.isEmpty() || clientRack.equals(rack)) {
+    if (clientRack.isEmpty()) {
       return;
     }
     for (PartitionResult result : results) {
-      if (result.isRedirectToFollower()) {
+      if (result.error() == Errors.NOT_LEADER_OR_FOLLOWER) {
+        recordRefusal(context, result.partition().key);
+      } else if (result.isRedirectToFollower()) {
         Key key = new Key(context, result.partition());
         Redirect redirect = redirects.computeIfAbsent(key, _ -> new Redirect());
         redirect.fetchOffset = result.partition().fetchOffset;
@@ -100,6 +123,18 @@ final class RackRouting {
         if (redirects.size() > MAX_ENTRY_COUNT) {
           redirects.pollFirstEntry();
         }
+      }
+    }
+  }
+
+  private void recordRefusal(RequestContext context, PartitionKey partition) {
+    PartitionState state =
+        LeaderLookup.findPartition(
+            partition.findTopic(metadata.getImage()), partition.partitionIndex());
+    if (state != null) {
+      refusedEpochs.putLast(new RefusalKey(context, partition), state.leaderEpoch());
+      if (refusedEpochs.size() > MAX_ENTRY_COUNT) {
+        refusedEpochs.pollFirstEntry();
       }
     }
   }

@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.protocol.Errors;
+import java.util.List;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
 /**
@@ -21,16 +22,19 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 public final class FindCoordinatorApi {
   private static final int FIRST_BATCHED_VERSION = 4;
 
+  private final int brokerId;
   private final MetadataView metadata;
   private final MetadataBarrier metadataBarrier;
   private final Replicas replicas;
   private final BatchRunner batches;
 
   public FindCoordinatorApi(
+      int brokerId,
       MetadataView metadata,
       MetadataBarrier metadataBarrier,
       Replicas replicas,
       BatchRunner batches) {
+    this.brokerId = brokerId;
     this.batches = batches;
     this.metadata = metadata;
     this.metadataBarrier = metadataBarrier;
@@ -46,9 +50,15 @@ public final class FindCoordinatorApi {
   private void answerRequest(FindCoordinatorRequestData request, RequestContext context) {
     if (replicas.isIsolated() && metadata.getImage().getBrokers().size() > 1) {
       // Clients keep asking a broker that they are connected to, however stale its answers are.
-      context.closeConnection(
-          "this broker is isolated, so its view of the coordinators may be stale");
-      return;
+      // Some also ask only their first bootstrap broker, so they need its answer.
+      String reason = "this broker is isolated, so its view of the coordinators may be stale";
+      if (context.getClientBehavior().rotatesBrokers() || !namesOtherBroker(request, context)) {
+        context.closeConnection(reason);
+        return;
+      }
+      if (!context.isFirstRequest()) {
+        context.closeAfterResponse(reason);
+      }
     }
     if (context.getApiVersion() >= FIRST_BATCHED_VERSION) {
       batches.<String, Coordinator>runBatch(
@@ -69,6 +79,19 @@ public final class FindCoordinatorApi {
             .setNodeId(found.nodeId())
             .setHost(found.host())
             .setPort(found.port()));
+  }
+
+  /** Returns whether {@code request} has one key, whose last known coordinator is elsewhere. */
+  private boolean namesOtherBroker(FindCoordinatorRequestData request, RequestContext context) {
+    List<String> keys =
+        context.getApiVersion() >= FIRST_BATCHED_VERSION
+            ? request.coordinatorKeys()
+            : List.of(request.key());
+    if (keys.size() != 1) {
+      return false;
+    }
+    int coordinatorId = locateCoordinator(request.keyType(), keys.getFirst(), context).nodeId();
+    return coordinatorId >= 0 && coordinatorId != brokerId;
   }
 
   private Coordinator locateCoordinator(byte keyType, String key, RequestContext context) {

@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -36,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * OffsetCommit. The valid partitions of a request become one record, so they are stored atomically.
  */
 public final class OffsetCommitApi {
-  /** Exceeds TCP's least retransmission timeout, which is 200 ms on Linux. */
-  private static final long CLOSE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
   private final GroupRouter router;
   private final BatchRunner batches;
   private final CoordinatorEnvironment environment;
@@ -190,8 +186,8 @@ public final class OffsetCommitApi {
   /**
    * A commit that may be late is refused by closing its connection, and a live client commits again
    * on a new one. A non-member that replaces another committer's offset is most likely an
-   * administrator, and librdkafka's administrators share their consumers' default client id and
-   * never retry. These commits are dropped only if the client closes the connection, as one does
+   * administrator. Only the Java client is known to repeat a non-member's commit, and others use a
+   * pool of connections or share a client id. These commits are dropped only if the client closes the connection, as one does
    * that has timed out.
    */
   private void handleConflict(Commit commit, Conflict conflict) {
@@ -212,7 +208,7 @@ public final class OffsetCommitApi {
     environment
         .loop()
         .schedule(
-            CLOSE_WAIT_NANOS,
+            OlderConnections.CLOSE_WAIT_NANOS,
             () -> {
               delayedCommits.remove(context.getConnectionOpenNanos());
               if (context.isConnected()) {

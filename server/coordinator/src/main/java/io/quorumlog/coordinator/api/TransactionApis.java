@@ -42,6 +42,7 @@ public final class TransactionApis {
   private final GroupRouter router;
   private final BatchRunner batches;
   private final MetadataView metadata;
+  private final OlderConnections olderConnections;
   private final long maxTimeoutMillis;
 
   /**
@@ -51,7 +52,8 @@ public final class TransactionApis {
       PartitionSet partitions, AddPartitionsToTxnResponseData response, boolean isValid) {}
 
   public TransactionApis(
-      GroupRouter router, BatchRunner batches, MetadataView metadata, Duration maxTimeout) {
+      GroupRouter router, BatchRunner batches, MetadataView metadata, OlderConnections olderConnections, Duration maxTimeout) {
+    this.olderConnections = olderConnections;
     this.router = router;
     this.batches = batches;
     this.metadata = metadata;
@@ -145,13 +147,20 @@ public final class TransactionApis {
   }
 
   public void endTransaction(EndTxnRequestData request, RequestContext context) {
+    submitEndRequest(request, context, context.getConnectionOpenNanos());
+  }
+
+  private void submitEndRequest(
+      EndTxnRequestData request, RequestContext context, long connectionOpenNanos) {
     Consumer<Result> responder =
         context.containFailures(
             result -> {
               if (result.error() == TransactionCoordinator.SUPERSEDED_CONNECTION) {
-                context.closeConnection(
+                olderConnections.dropOrRepeatRequest(
+                    context,
                     "the transaction of %s was begun on a newer connection than its EndTxn request"
-                        .formatted(request.transactionalId()));
+                        .formatted(request.transactionalId()),
+                    liveNanos -> submitEndRequest(request, context, liveNanos));
                 return;
               }
               context.sendResponse(
@@ -170,7 +179,7 @@ public final class TransactionApis {
                 new ProducerIdentity(request.producerId(), request.producerEpoch()),
                 request.committed(),
                 context.getApiVersion() >= FIRST_END_VERSION_WITH_NEW_EPOCH,
-                context.getConnectionOpenNanos(),
+                connectionOpenNanos,
                 responder));
   }
 

@@ -16,6 +16,11 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
 
 /** What broker 4 tells a Java producer while broker 1, which leads "orders", fails. */
@@ -97,6 +102,31 @@ class ClientReleaseTest {
 
     assertThat(produceValue("b", null)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(requestMetadata("orders")).isEqualTo(Errors.REBOOTSTRAP_REQUIRED);
+  }
+
+  /** Java releases before 3.1 send Fetch 12 at most, and do not know that error code. */
+  @ParameterizedTest
+  @CsvSource({"12, NETWORK_EXCEPTION", "13, FETCH_SESSION_TOPIC_ID_ERROR"})
+  void releasesJavaConsumerInAWayThatItKnows(int version, Errors expectedError) {
+    assertThat(fetchNothing(version)).isEqualTo(Errors.NONE);
+
+    silenceBroker();
+
+    List<Errors> errors = new ArrayList<>();
+    for (long endNanos = scenario.simulator.getNanos() + 1_000_000_000;
+        scenario.simulator.getNanos() < endNanos; ) {
+      errors.add(fetchNothing(version));
+    }
+    assertThat(errors).filteredOn(error -> error != Errors.NONE).containsExactly(expectedError);
+  }
+
+  private Errors fetchNothing(int version) {
+    var outcome =
+        scenario.<FetchResponseData>callClient(
+            callback ->
+                scenario.client.sendRequest(
+                    4, new FetchRequestData(), version, FetchResponseData.class, callback));
+    return outcome.isSuccess() ? Errors.forCode(outcome.getResult().errorCode()) : outcome.error();
   }
 
   @Test

@@ -5,6 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.simulation.client.OffsetRequests;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.time.Duration;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** A Java consumer that is sent to a crashed coordinator sleeps, and fetches nothing meanwhile. */
@@ -34,6 +41,46 @@ class CoordinatorLookupTest {
     scenario.getControllerMachines().forEach(machine -> machine.crash());
 
     assertThat(findCoordinatorId(createRequests(coordinatorId % 3 + 1))).isEqualTo(coordinatorId);
+  }
+
+  /** kafka-go asks only its first bootstrap broker, on a new connection each time. */
+  @ParameterizedTest
+  @CsvSource({"'', false, NONE", "'', true, NETWORK_EXCEPTION", "librdkafka, false, NETWORK_EXCEPTION"})
+  void isolatedBrokerNamesAnotherCoordinatorToClientThatMayAskNobodyElse(
+      String software, boolean isCoordinator, Errors expectedError) {
+    String groupId =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "group-" + index)
+            .filter(id -> (scenario.cluster.getCoordinatorId(id) == 5) == isCoordinator)
+            .findFirst()
+            .orElseThrow();
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(5));
+    scenario.runForMillis(8000);
+    var client = scenario.cluster.createClient(Duration.ofSeconds(5));
+    client.announceSoftware(software, "1");
+    var requests = new OffsetRequests(client, 5);
+
+    assertThat(
+            scenario
+                .<Leader>callClient(callback -> requests.findCoordinator(groupId, callback))
+                .error())
+        .isEqualTo(expectedError);
+  }
+
+  @Test
+  @ExpectedToFail("librdkafka's admin client crashes at the error, and no broker forwards the request")
+  void answersOffsetFetchOfLibrdkafkaAtAnotherBroker() {
+    int brokerId = scenario.cluster.getCoordinatorId(GROUP_ID) % 5 + 1;
+    scenario.client.announceSoftware("librdkafka", "2.14.1");
+    var request = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(null);
+
+    var outcome =
+        scenario.<OffsetFetchResponseData>callClient(
+            callback ->
+                scenario.client.sendRequest(
+                    brokerId, request, 7, OffsetFetchResponseData.class, callback));
+
+    assertThat(Errors.forCode(outcome.getResult().errorCode())).isEqualTo(Errors.NONE);
   }
 
   private OffsetRequests createRequests(int brokerId) {

@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
 
 /** Broker 1 leads, and the consumer is in the rack of follower 2 (KIP-392). */
@@ -20,6 +23,11 @@ class FollowerReadTest {
 
   private final Scenario scenario = new Scenario(Scenario.createBuilder().rackCount(3));
   private final SimulatedClient consumer = scenario.cluster.createClient(Duration.ofMinutes(1));
+
+  @BeforeEach
+  void useJavaClient() {
+    consumer.announceSoftware("apache-kafka-java", "4.4.0");
+  }
 
   @Test
   void leaderRedirectsAtOnceAndFollowerServes() {
@@ -46,7 +54,19 @@ class FollowerReadTest {
     scenario.produceValues("a");
 
     assertError(startFetch(2, "", -1, 0), Errors.NOT_LEADER_OR_FOLLOWER);
+    assertError(startFetch(2, "rack-2", -1, 0), Errors.NOT_LEADER_OR_FOLLOWER);
     assertRedirect(startFetch(2, "rack-2", -1, 0), 1);
+  }
+
+  /** Only an error makes KafkaJS refresh its metadata, and only a redirect ends its selection. */
+  @ParameterizedTest
+  @ValueSource(strings = {RACK, "rack-2", "rack-9"})
+  void redirectsUnknownClientToLeaderOnlyIfItReturnsAfterError(String rack) {
+    consumer.announceSoftware("", "");
+
+    // The position is beyond the follower's log.
+    assertError(startFetch(2, rack, -1, 5), Errors.NOT_LEADER_OR_FOLLOWER);
+    assertRedirect(startFetch(2, rack, -1, 5), 1);
   }
 
   @Test
@@ -56,6 +76,7 @@ class FollowerReadTest {
     scenario.startBrokers(1);
     scenario.waitUntilConverged();
 
+    assertError(startFetch(1, RACK, -1, 0), Errors.NOT_LEADER_OR_FOLLOWER);
     assertRedirect(startFetch(1, RACK, -1, 0), leaderId);
     assertRedirect(startFetch(1, 0), leaderId);
   }

@@ -46,6 +46,31 @@ class UnconfirmedLeaderTest {
     assertKeepsNoClient();
   }
 
+  /** KafkaJS fails a whole Metadata response for it, and librdkafka stops reading its backlog. */
+  @Test
+  @ExpectedToFail("a controller outage with a crashed follower looks like a cut")
+  void namesLeaderToConnectedClientWithoutControllersAndOneFollower() {
+    assertThat(findLeader(scenario.client, 2, scenario.partition).isSuccess()).isTrue();
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.getMachine(3).crash();
+    scenario.runForMillis(3_000);
+
+    assertThat(findLeader(scenario.client, 2, scenario.partition).isSuccess()).isTrue();
+  }
+
+  /** KafkaJS asks another broker only if this one refuses its connection. */
+  @Test
+  @ExpectedToFail("an isolated broker keeps its client ports open")
+  void acceptsNoConnectionWhileIsolated() {
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
+    scenario.waitForLeaderOtherThan(1);
+    scenario.runForMillis(10_000);
+    SimulatedClient newClient = scenario.cluster.createClient(Duration.ofSeconds(3));
+
+    assertThat(findLeader(newClient, 1, scenario.partition).error())
+        .isEqualTo(Errors.NETWORK_EXCEPTION);
+  }
+
   @Test
   void doesNotResumeWhenOnlyItsLinksToBrokersReturn() {
     scenario.produceValues("deleted", "kept");

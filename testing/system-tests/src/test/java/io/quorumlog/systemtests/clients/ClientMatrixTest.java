@@ -68,6 +68,12 @@ class ClientMatrixTest {
               "group.protocol=consumer",
               Set.of(OFFSETS, NO_REBALANCE)),
           new Profile(
+              "renamed-librdkafka",
+              Driver.CONFLUENT_KAFKA,
+              "enable.idempotence=true client.software.name=billing client.software.version=1",
+              "client.software.name=billing client.software.version=1",
+              Set.of(IDEMPOTENCE, NO_REBALANCE)),
+          new Profile(
               "kcat",
               Driver.KCAT,
               "enable.idempotence=true compression.type=snappy",

@@ -1,0 +1,34 @@
+package io.quorumlog.coordinator.api;
+
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+
+/**
+ * Handles a request that may come from a connection that its client has abandoned. Closing the
+ * connection is safe, but fails a client that does not repeat the request. The request of such a
+ * client is dropped only if the client closes the connection, as one does that has timed out.
+ */
+public record OlderConnections(EventLoop loop) {
+  /** Exceeds TCP's least retransmission timeout, which is 200 ms on Linux. */
+  static final long CLOSE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /**
+   * Drops an EndTxn or TxnOffsetCommit request, or calls {@code repetition} with a time at which
+   * its connection was still open.
+   */
+  void dropOrRepeatRequest(RequestContext context, String reason, LongConsumer repetition) {
+    if (!context.getClientBehavior().abandonsTransactionOnDisconnection()) {
+      context.closeConnection(reason);
+      return;
+    }
+    loop.schedule(
+        CLOSE_WAIT_NANOS,
+        () -> {
+          if (context.isConnected()) {
+            context.runContained(() -> repetition.accept(loop.getNanos()));
+          }
+        });
+  }
+}
