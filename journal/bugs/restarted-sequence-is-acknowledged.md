@@ -15,6 +15,9 @@ which clients report as a success. Within the last five batches it returned the 
 | The offset of a stored batch | Java: the sequence numbers. Others: equal records, or an equal `CreateTime` timestamp if the stored records cannot be read |
 | `DUPLICATE_SEQUENCE_NUMBER` | Java only: the log has every sequence number from the producer's first one |
 
+In a transaction of the original protocol, Java counts among the others. It reuses the sequence of an aborted batch, which may arrive late and join the next transaction.
+That transaction now fails, where its own batch was acknowledged and dropped. The comparison also ends the loss of a kafka-python batch that takes a failed batch's sequence.
+
 All other batches get `OUT_OF_ORDER_SEQUENCE_NUMBER` at once, because retriable errors would only use up the client's retries.
 
 The timestamp also ends an older mistake. Java 2.1 to 2.3 and aiokafka counted as KafkaJS, so their true retry of a deleted batch failed, and a changed retry was stored twice.

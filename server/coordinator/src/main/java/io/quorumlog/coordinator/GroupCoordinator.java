@@ -11,6 +11,7 @@ import io.quorumlog.coordinator.api.GroupDescriptionApis;
 import io.quorumlog.coordinator.api.MetadataBarrier;
 import io.quorumlog.coordinator.api.OffsetCommitApi;
 import io.quorumlog.coordinator.api.OffsetFetchApi;
+import io.quorumlog.coordinator.api.OlderConnections;
 import io.quorumlog.coordinator.api.TransactionApis;
 import io.quorumlog.coordinator.api.TransactionDescriptionApis;
 import io.quorumlog.coordinator.api.TxnOffsetCommitApi;
@@ -68,7 +69,6 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
-import io.quorumlog.coordinator.api.OlderConnections;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,7 +138,9 @@ public final class GroupCoordinator {
             replicas,
             settings.get(NodeSettings.NODE_ID));
     var batches = new BatchRunner(background.slices(), new ResponseWorker(loop, "group-response"));
-    var discovery = new FindCoordinatorApi(settings.get(NodeSettings.NODE_ID), metadata, metadataBarrier, replicas, batches);
+    var discovery =
+        new FindCoordinatorApi(
+            settings.get(NodeSettings.NODE_ID), metadata, metadataBarrier, replicas, batches);
     var classic = new ClassicGroupApis(router, batches, environment.groupLimits());
     var consumer = new ConsumerGroupApis(router, batches, environment.groupLimits());
     var commits =
@@ -154,8 +156,13 @@ public final class GroupCoordinator {
     var olderConnections = new OlderConnections(loop);
     transactions =
         new TransactionApis(
-            router, batches, metadata, olderConnections, settings.get(CoordinatorSettings.MAX_TRANSACTION_TIMEOUT));
-    var transactionalCommits = new TxnOffsetCommitApi(router, batches, metadata, commits, olderConnections);
+            router,
+            batches,
+            metadata,
+            olderConnections,
+            settings.get(CoordinatorSettings.MAX_TRANSACTION_TIMEOUT));
+    var transactionalCommits =
+        new TxnOffsetCommitApi(router, batches, metadata, commits, olderConnections);
     var transactionDescriptions =
         new TransactionDescriptionApis(router, batches, metadata, metadataBarrier, loop);
     apiBindings =

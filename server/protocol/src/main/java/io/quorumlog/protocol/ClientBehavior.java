@@ -72,10 +72,11 @@ public enum ClientBehavior {
 
   /**
    * Whether a producer is known never to give two batches of one epoch the same sequence number.
-   * Only then do sequence numbers alone prove that a batch is stored.
+   * Only then do sequence numbers alone prove that a batch is stored. Java gives those of an
+   * aborted batch to the next transaction if that {@code sharesEpoch}.
    */
-  public boolean hasUniqueSequences() {
-    return this == JAVA;
+  public boolean hasUniqueSequences(boolean sharesEpoch) {
+    return this == JAVA && !sharesEpoch;
   }
 
   /** Whether the producer repeats all batches of a request if one is refused. */
@@ -86,6 +87,11 @@ public enum ClientBehavior {
   /** Whether a batch is known to keep its sequence numbers after a retriable error. */
   public boolean retriesBatchUnchanged() {
     return this == JAVA;
+  }
+
+  /** Whether a producer is known to retry a partition's batches in the order of their sequence. */
+  public boolean retriesInSequenceOrder() {
+    return this == JAVA || this == LIBRDKAFKA;
   }
 
   /** Whether a final error renumbers pending batches without waiting for their results. */

@@ -145,9 +145,7 @@ final class ClientRelease {
       needsRefresh = false;
       return createRefusal(produce);
     }
-    if (needsRefresh
-        && body instanceof FetchRequestData
-        && refreshesOnFetchSessionError(client)) {
+    if (needsRefresh && body instanceof FetchRequestData && refreshesOnFetchSessionError(client)) {
       needsRefresh = false;
       return new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_TOPIC_ID_ERROR.code());
     }

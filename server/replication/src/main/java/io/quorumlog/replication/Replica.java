@@ -161,10 +161,20 @@ public interface Replica {
     }
 
     /**
-     * Returns whether the producer is known to have no earlier batch to retry. Only then may a
-     * producer that the log does not know start at a sequence other than 0.
+     * Returns whether the producer is known to have no earlier batch to retry. A producer that the
+     * log does not know may then start at a sequence other than 0.
      */
     default boolean isOldestPendingBatch() {
+      return false;
+    }
+
+    /**
+     * Returns whether a producer that the log does not know continues at this batch without a
+     * refusal, because neither this leader nor a recent one has refused an earlier batch.
+     *
+     * @param leadershipNanos for how long this replica has led
+     */
+    default boolean resumesAtOnce(long leadershipNanos) {
       return false;
     }
 

@@ -1,8 +1,10 @@
 package io.quorumlog.broker.fetch;
 
 import io.quorumlog.broker.request.BrokerServices;
+import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replica;
@@ -10,10 +12,8 @@ import io.quorumlog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import io.quorumlog.metadata.MetadataView;
-import io.quorumlog.broker.request.LeaderLookup;
-import org.apache.kafka.common.protocol.Errors;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Decides which consumers a leader redirects to a follower in their rack (KIP-392). A consumer that

@@ -178,6 +178,11 @@ final class PartitionAppend implements Replica.AppendCallback {
     return request.sequenceGaps.isOldestPendingBatch(this);
   }
 
+  @Override
+  public boolean resumesAtOnce(long leadershipNanos) {
+    return request.sequenceGaps.resumesAtOnce(this, leadershipNanos);
+  }
+
   /**
    * After a final error in any partition, librdkafka waits for its requests in flight, raises its
    * epoch, and renumbers the batches that await a retry. A stored one would be stored again. So

@@ -22,6 +22,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogStore;
+import io.quorumlog.storage.StorageSettings;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,7 @@ public final class ProduceHandler {
     refusalLog = new RefusalLog(loop);
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
-    sequenceGaps = new SequenceGaps();
+    sequenceGaps = new SequenceGaps(services.settings().get(StorageSettings.PRODUCER_EXPIRATION));
     topicRules = new TopicRules(loop, services.replicas());
     producerIdLimit = new ProducerIdLimit(services);
     brokerId = services.settings().get(NodeSettings.NODE_ID);

@@ -111,7 +111,9 @@ final class RetryComparisons {
   /** Returns null if the sequence numbers of {@code append} suffice to recognize a retry. */
   @Nullable Comparison createComparison(PartitionAppend append, ByteBuffer batch) {
     ClientBehavior client = append.request.context.getClientBehavior();
-    if (append.producerId < 0 || client.hasUniqueSequences()) {
+    if (append.producerId < 0
+        || client.hasUniqueSequences(
+            append.isTransactional && !append.restartsSequencePerTransaction())) {
       return null;
     }
     return new Comparison(

@@ -1,7 +1,13 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.common.Timing;
+import io.quorumlog.replication.Replica;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +82,44 @@ final class SequenceGaps {
    */
   private final LinkedHashMap<StreamKey, Gap> gaps = new LinkedHashMap<>();
 
+  /** The streams of {@link #mayReorderRetries} clients whose last result was an error. */
+  private final SequencedSet<StreamKey> refusedStreams = new LinkedHashSet<>();
+
+  /** For how long a batch that an earlier leader has refused may still be retried. */
+  private final long retryPeriodNanos;
+
+  SequenceGaps(Duration producerExpiration) {
+    retryPeriodNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            Math.min(producerExpiration.toMillis(), Timing.PRODUCER_RETRY_PERIOD_MILLIS));
+  }
+
+  /**
+   * Implements {@link Replica.AppendCallback#resumesAtOnce}. A refusal would make some clients fail
+   * or reorder their batches after each long pause, without any fault.
+   */
+  boolean resumesAtOnce(PartitionAppend append, long leadershipNanos) {
+    return mayReorderRetries(append)
+        && leadershipNanos >= retryPeriodNanos
+        && !refusedStreams.contains(new StreamKey(append));
+  }
+
+  private static boolean mayReorderRetries(PartitionAppend append) {
+    return append.producerId >= 0
+        && !append.request.context.getClientBehavior().retriesInSequenceOrder();
+  }
+
+  private void recordResult(PartitionAppend append, Errors error) {
+    if (error != Errors.NONE) {
+      refusedStreams.addLast(new StreamKey(append));
+      if (refusedStreams.size() > MAX_ENTRY_COUNT) {
+        refusedStreams.removeFirst();
+      }
+    } else if (!refusedStreams.isEmpty()) {
+      refusedStreams.remove(new StreamKey(append));
+    }
+  }
+
   boolean isOldestPendingBatch(PartitionAppend append) {
     Gap gap = findGap(append);
     if (gap == null) {
@@ -89,6 +133,9 @@ final class SequenceGaps {
 
   /** Notes that {@code append} ended with {@code error}, and returns the error to report. */
   Errors translateError(PartitionAppend append, Errors error) {
+    if (mayReorderRetries(append)) {
+      recordResult(append, error);
+    }
     Gap gap = findGap(append);
     if (error != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {
       if (gap != null

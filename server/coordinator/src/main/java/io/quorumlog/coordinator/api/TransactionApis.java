@@ -52,7 +52,11 @@ public final class TransactionApis {
       PartitionSet partitions, AddPartitionsToTxnResponseData response, boolean isValid) {}
 
   public TransactionApis(
-      GroupRouter router, BatchRunner batches, MetadataView metadata, OlderConnections olderConnections, Duration maxTimeout) {
+      GroupRouter router,
+      BatchRunner batches,
+      MetadataView metadata,
+      OlderConnections olderConnections,
+      Duration maxTimeout) {
     this.olderConnections = olderConnections;
     this.router = router;
     this.batches = batches;

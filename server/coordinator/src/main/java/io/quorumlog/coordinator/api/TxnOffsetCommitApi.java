@@ -25,7 +25,11 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** TxnOffsetCommit. Its offsets stay pending until the transaction's marker arrives. */
 public record TxnOffsetCommitApi(
-    GroupRouter router, BatchRunner batches, MetadataView metadata, OffsetCommitApi commits, OlderConnections olderConnections) {
+    GroupRouter router,
+    BatchRunner batches,
+    MetadataView metadata,
+    OffsetCommitApi commits,
+    OlderConnections olderConnections) {
   private static final int FIRST_VERSION_WITH_ABORTABLE_ERROR = 4;
   private static final int FIRST_VERSION_THAT_ADDS_GROUP = 5;
 
@@ -119,8 +123,8 @@ public record TxnOffsetCommitApi(
     if (verification.error() == TransactionCoordinator.SUPERSEDED_CONNECTION) {
       olderConnections.dropOrRepeatRequest(
           commit.context(),
-              "the transaction of %s has sent offsets on a newer connection"
-                  .formatted(request.transactionalId()),
+          "the transaction of %s has sent offsets on a newer connection"
+              .formatted(request.transactionalId()),
           liveNanos -> verifyCommit(commit, liveNanos));
       return;
     }

@@ -65,6 +65,8 @@ public final class LeaderState implements PartitionLeader {
   /** No acknowledgement of an earlier leader lies above it. */
   private long takeoverOffset;
 
+  private final long startNanos;
+
   /**
    * No deletion that this leader has acknowledged lies above it. Like every synced start offset, it
    * is a {@link PartitionLog#getEarliestOffset}.
@@ -83,6 +85,7 @@ public final class LeaderState implements PartitionLeader {
       PartitionServices services, PartitionReplica replica, PartitionState state, int minIsr) {
     this.services = services;
     this.environment = services.environment();
+    startNanos = environment.loop().getNanos();
     this.replica = replica;
     this.log = replica.getLog();
     this.leaderEpoch = state.leaderEpoch();
@@ -443,7 +446,8 @@ public final class LeaderState implements PartitionLeader {
       // The sequence may continue from expired state or from a deleted topic of this name. Or
       // the batch has overtaken the producer's first one, which it would lock out (KAFKA-15591).
       case PartitionLog.SequenceCheck.UnknownProducer _ -> {
-        if (!callback.isOldestPendingBatch()) {
+        if (!callback.isOldestPendingBatch()
+            && !callback.resumesAtOnce(environment.loop().getNanos() - startNanos)) {
           WaitingRequests.failAppend(callback, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
         } else if (callback.restartsSequencePerTransaction() || hasOpenTransaction(batch)) {
           // The missing batches belong to this transaction, which must not commit without them.

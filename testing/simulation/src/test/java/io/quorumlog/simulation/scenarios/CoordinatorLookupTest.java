@@ -6,13 +6,13 @@ import io.quorumlog.simulation.client.OffsetRequests;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.time.Duration;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.protocol.Errors;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Java consumer that is sent to a crashed coordinator sleeps, and fetches nothing meanwhile. */
 class CoordinatorLookupTest {
@@ -45,7 +45,11 @@ class CoordinatorLookupTest {
 
   /** kafka-go asks only its first bootstrap broker, on a new connection each time. */
   @ParameterizedTest
-  @CsvSource({"'', false, NONE", "'', true, NETWORK_EXCEPTION", "librdkafka, false, NETWORK_EXCEPTION"})
+  @CsvSource({
+    "'', false, NONE",
+    "'', true, NETWORK_EXCEPTION",
+    "librdkafka, false, NETWORK_EXCEPTION"
+  })
   void isolatedBrokerNamesAnotherCoordinatorToClientThatMayAskNobodyElse(
       String software, boolean isCoordinator, Errors expectedError) {
     String groupId =
@@ -68,7 +72,8 @@ class CoordinatorLookupTest {
   }
 
   @Test
-  @ExpectedToFail("librdkafka's admin client crashes at the error, and no broker forwards the request")
+  @ExpectedToFail(
+      "librdkafka's admin client crashes at the error, and no broker forwards the request")
   void answersOffsetFetchOfLibrdkafkaAtAnotherBroker() {
     int brokerId = scenario.cluster.getCoordinatorId(GROUP_ID) % 5 + 1;
     scenario.client.announceSoftware("librdkafka", "2.14.1");

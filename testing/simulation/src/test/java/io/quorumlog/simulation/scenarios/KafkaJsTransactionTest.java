@@ -47,7 +47,8 @@ class KafkaJsTransactionTest {
     producer =
         scenario
             .<ProducerIdentity>callClient(
-                callback -> requests.initProducer(formerId, ProducerIdentity.NONE, 60_000, callback))
+                callback ->
+                    requests.initProducer(formerId, ProducerIdentity.NONE, 60_000, callback))
             .getResult();
     scenario
         .<Boolean>callClient(callback -> requests.addGroup(formerId, producer, KEY, callback))

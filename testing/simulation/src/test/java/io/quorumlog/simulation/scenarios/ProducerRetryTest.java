@@ -2,6 +2,7 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.Timing;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -106,6 +108,25 @@ class ProducerRetryTest {
   @Test
   void resumesUnknownProducerThatRetriesEachBatchOnce() {
     assertThat(produceUntilFinalResult(10, 1)).isEqualTo(Errors.NONE);
+  }
+
+  /** Some clients retry each request by itself, so a refusal would reorder their batches. */
+  @ParameterizedTest
+  @CsvSource({"'', NONE", "librdkafka, NOT_ENOUGH_REPLICAS"})
+  void resumesUnknownProducerAtOnceIfNoBatchCanAwaitRetry(String software, Errors expectedError) {
+    scenario.runForMillis(Timing.PRODUCER_RETRY_PERIOD_MILLIS);
+    announceClient(software);
+
+    assertThat(produceBatch(0, 10)).isEqualTo(expectedError);
+  }
+
+  @Test
+  void resumesUnknownProducerAtNoBatchBehindRefusedOne() {
+    scenario.runForMillis(Timing.PRODUCER_RETRY_PERIOD_MILLIS);
+    assertThat(waitForError(startProduce(0, 0, createFutureRecord())))
+        .isEqualTo(Errors.INVALID_TIMESTAMP);
+
+    assertThat(produceBatch(0, 1)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
   }
 
   @Test

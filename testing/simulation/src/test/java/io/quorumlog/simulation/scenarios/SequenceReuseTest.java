@@ -148,7 +148,7 @@ class SequenceReuseTest {
   void refusesNewRecordsWithRestartedSequenceAtOnce(String softwareName, int batchCount) {
     client.setClientId("sarama");
     if (!softwareName.isEmpty()) {
-      client.announceSoftware(softwareName, "1");
+      announceSoftware(softwareName);
     }
     for (int sequence = 0; sequence < batchCount; sequence++) {
       assertThat(produceBatch(sequence, "a=" + sequence)).isEqualTo(sequence);
@@ -353,6 +353,22 @@ class SequenceReuseTest {
     assertThat(produceBatch(1, "b=1")).isEqualTo(1);
   }
 
+  /** The first batch stands for a delayed one of an aborted transaction with the same epoch. */
+  @Test
+  void refusesJavaBatchWhoseSequenceAnotherBatchOfItsTransactionHasTaken() {
+    announceSoftware("apache-kafka-java");
+    for (int brokerId = 1; brokerId <= 5; brokerId++) {
+      // Otherwise TransactionRequests sends its own ApiVersions request, which names no software.
+      int targetId = brokerId;
+      scenario.<Long>callClient(callback -> client.createProducerId(targetId, callback));
+    }
+    beginTransaction();
+    assertThat(produceBatch(0, "a=1")).isZero();
+
+    assertRefusesBatch(0, "b=1");
+    assertThat(produceBatch(0, "a=1")).isZero();
+  }
+
   @Test
   @ExpectedToFail("a renumbered batch is identical to a new batch with equal records")
   void storesBatchOnceIfConcurrentSendHasTakenItsSequence() {
@@ -373,6 +389,13 @@ class SequenceReuseTest {
         .doesNotContain(Errors.NONE)
         .endsWith(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
     assertThat(scenario.getLog(1).getEndOffset()).isEqualTo(endOffset);
+  }
+
+  /** Only a new connection starts with the announcement. */
+  private void announceSoftware(String softwareName) {
+    client.announceSoftware(softwareName, "1");
+    scenario.network.resetConnections(scenario.cluster.getClientMachine(), scenario.getMachine(1));
+    scenario.runForMillis(100);
   }
 
   private void beginTransaction() {
