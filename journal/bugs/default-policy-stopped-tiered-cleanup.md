@@ -6,8 +6,8 @@
 
 **Cause:** Only changes of the topic were checked against the tier.
 
-**Fix:** The default is refused while a tiered topic would inherit it. A topic that an earlier release has left in that state needs its own `cleanup.policy`.
+**Fix:** The default is refused while a tiered topic would inherit it. The controllers' files cannot be refused, so there the topics first get their current policy as an override. A topic that an earlier release has left in that state needs its own `cleanup.policy`.
 
 **Rejected:** Applying retention to such topics. An upgrade would delete records under a policy that reads `compact`.
 
-**Test:** `TierSettingsTest.refusesCompactionAsClusterDefaultWhileTieredTopicInheritsIt`
+**Test:** `TierSettingsTest.refusesCompactionAsClusterDefaultWhileTieredTopicInheritsIt` and `keepsPolicyOfTieredTopicIfControllersFilesChangeDefault`

@@ -312,12 +312,14 @@ public final class TopicConfigCatalog {
   }
 
   private static RemoteStorageConfig parseRemoteStorage(Map<String, String> values) {
+    String pendingDeletion = values.get(PendingDeletion.KEY);
     var remote =
         new RemoteStorageConfig(
             REMOTE_STORAGE_ENABLED.parseValue(values),
             REMOTE_COPY_DISABLED.parseValue(values),
             REMOTE_DELETE_ON_DISABLE.parseValue(values),
             values.containsKey(RemoteStorageConfig.DELETION_ORDERED_KEY),
+            pendingDeletion == null ? null : PendingDeletion.parseValue(pendingDeletion),
             LOCAL_RETENTION_MILLIS.parseValue(values),
             LOCAL_RETENTION_BYTES.parseValue(values));
     return remote.equals(RemoteStorageConfig.DEFAULT) ? RemoteStorageConfig.DEFAULT : remote;

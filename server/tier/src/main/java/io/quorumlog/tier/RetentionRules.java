@@ -33,7 +33,7 @@ final class RetentionRules {
 
   /** Returns the offset below which records may be deleted from both tiers. */
   long findEarliestOffset() {
-    if (config.remote().isDeletionOrdered()) {
+    if (deletesRemoteRecords()) {
       return log.getStartOffset();
     }
     long offset = Math.max(log.getEarliestOffset(), catalog.findDeletedOffset());
@@ -53,7 +53,7 @@ final class RetentionRules {
   /** Returns the uploaded spans whose local batches have passed the local retention. */
   List<Span> listEvictableSpans() {
     RemoteStorageConfig remote = config.remote();
-    if (!remote.isOffloading()) {
+    if (!remote.isOffloading() || deletesRemoteRecords()) {
       return List.of();
     }
     long sizeLimit =
@@ -67,6 +67,12 @@ final class RetentionRules {
                     && (span.endOffset() <= sizeLimit
                         || isOlder(span, remote.localRetentionMillis())))
         .toList();
+  }
+
+  private boolean deletesRemoteRecords() {
+    return config
+        .remote()
+        .deletesRemoteRecords(partition.getReplica().getPartitionId().partitionIndex());
   }
 
   private boolean haveAllRemoteRecordsExpired() {

@@ -35,6 +35,7 @@ final class TierSweep {
   private final LedPartitions partitions;
   private final StoreOwnership ownership;
   private final TransferQueue queue;
+  private final DeletionReports deletionReports;
   private final Queue<Removal> removals = new ArrayDeque<>();
   private TierStatistics.Usage usage = TierStatistics.Usage.NONE;
 
@@ -43,6 +44,7 @@ final class TierSweep {
     this.environment = environment;
     this.loop = environment.loop();
     this.partitions = partitions;
+    this.deletionReports = new DeletionReports(environment);
     this.queue = new TransferQueue(loop, environment.settings().get(TierSettings.TRANSFER_COUNT));
   }
 
@@ -101,6 +103,7 @@ final class TierSweep {
     var rules = new RetentionRules(partition, config, nowMillis);
     transfers.handleSweep(rules);
     queue.enqueuePartition(transfers);
+    deletionReports.visitLeader(leader, config.remote().pendingDeletion());
     var removal =
         new Removal(
             transfers,
@@ -129,6 +132,7 @@ final class TierSweep {
   }
 
   private void finishSweep() {
+    deletionReports.sendReports();
     if (removals.isEmpty()) {
       scheduleSweep();
       return;

@@ -4,15 +4,20 @@ import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord.SetBrokerConfig;
+import io.quorumlog.metadata.MetadataRecord.SetTopicConfig;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PendingDeletion;
 import io.quorumlog.metadata.RemoteStorageConfig;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicConfigCatalog;
 import io.quorumlog.metadata.TopicDefaults;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.admin.AdminRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Validates the keys of tiered storage together with the rest of a topic's configuration. */
 final class RemoteStorageRules {
@@ -50,14 +55,49 @@ final class RemoteStorageRules {
   }
 
   /**
-   * Records in {@code overrides} that the tier has been disabled, until it is enabled again. The
-   * controller does not learn when the leaders have deleted the last object.
+   * Records in {@code overrides} that the tier has been disabled. When it is enabled again, that
+   * order becomes a {@link PendingDeletion}.
    */
-  static void updateDeletionOrder(RemoteStorageConfig previous, Map<String, String> overrides) {
-    if (TopicConfigCatalog.REMOTE_STORAGE_ENABLED.parseValue(overrides)) {
-      overrides.remove(RemoteStorageConfig.DELETION_ORDERED_KEY);
-    } else if (previous.isEnabled() || previous.isDeletionOrdered()) {
-      overrides.put(RemoteStorageConfig.DELETION_ORDERED_KEY, "true");
+  static void updateDeletionOrder(
+      ClusterImage image, TopicImage topic, Map<String, String> overrides) {
+    RemoteStorageConfig previous = topic.getConfig().remote();
+    overrides.remove(RemoteStorageConfig.DELETION_ORDERED_KEY);
+    PendingDeletion pending = null;
+    if (!TopicConfigCatalog.REMOTE_STORAGE_ENABLED.parseValue(overrides)) {
+      if (previous.isEnabled() || previous.isDeletionOrdered()) {
+        overrides.put(RemoteStorageConfig.DELETION_ORDERED_KEY, "true");
+      }
+    } else if (!previous.isDeletionOrdered()) {
+      pending = previous.pendingDeletion();
+    } else if (image.getFeatures().level() >= FeatureLevels.TIER_PROOFS) {
+      pending =
+          PendingDeletion.createForAllPartitions(image.getEndOffset(), topic.getPartitionCount());
+    }
+    putPendingDeletion(overrides, pending);
+  }
+
+  /** Returns no records if {@code report} is outdated. */
+  static List<MetadataRecord> planDeletionReport(
+      ClusterImage image, AdminRequest.CompleteRemoteDeletion report) {
+    TopicImage topic = image.getTopic(report.topicId());
+    PendingDeletion pending = topic == null ? null : topic.getConfig().remote().pendingDeletion();
+    if (topic == null || pending == null || pending.orderId() != report.orderId()) {
+      return List.of();
+    }
+    PendingDeletion remaining = pending.removePartitions(report.partitionIndexes());
+    Map<String, String> overrides = new TreeMap<>(topic.getConfig().overrides());
+    putPendingDeletion(overrides, remaining);
+    return remaining.equals(pending)
+        ? List.of()
+        : List.of(new SetTopicConfig(topic.getId(), overrides));
+  }
+
+  private static void putPendingDeletion(
+      Map<String, String> overrides, @Nullable PendingDeletion pending) {
+    if (pending == null || pending.partitionMask().signum() == 0) {
+      overrides.remove(PendingDeletion.KEY);
+    } else {
+      overrides.put(PendingDeletion.KEY, pending.formatValue());
     }
   }
 
@@ -76,6 +116,15 @@ final class RemoteStorageRules {
         .filter(topic -> topic.getConfig().remote().isEnabled())
         .filter(topic -> hasCompactPolicy(next, topic.getConfig().overrides()))
         .toList();
+  }
+
+  /** Returns the record that makes the current policy of {@code topic} its own. */
+  static SetTopicConfig pinCleanupPolicy(TopicImage topic) {
+    Map<String, String> overrides = new TreeMap<>(topic.getConfig().overrides());
+    overrides.put(
+        TopicConfigCatalog.CLEANUP_POLICY.getName(),
+        topic.getConfig().deletionEnabled() ? "delete" : "");
+    return new SetTopicConfig(topic.getId(), overrides);
   }
 
   private static boolean hasCompactPolicy(TopicDefaults defaults, Map<String, String> overrides) {

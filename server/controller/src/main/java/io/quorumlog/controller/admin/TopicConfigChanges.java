@@ -33,7 +33,7 @@ final class TopicConfigChanges {
             defaults.selectForTopic(topic.getName()),
             request.replacesAll() ? Map.of() : previous,
             request.changes());
-    RemoteStorageRules.updateDeletionOrder(topic.getConfig().remote(), next);
+    RemoteStorageRules.updateDeletionOrder(image, topic, next);
     if (next.equals(previous)) {
       return List.of();
     }

@@ -64,6 +64,12 @@ public sealed interface AdminRequest {
   @Since(9)
   record SetStoreLocation(int configId, String location) implements AdminRequest {}
 
+  /** Removes partitions from the {@code PendingDeletion} with {@code orderId}. */
+  @WireTag(71)
+  @Since(9)
+  record CompleteRemoteDeletion(UUID topicId, long orderId, List<Integer> partitionIndexes)
+      implements AdminRequest {}
+
   /** Deletes topics that the broker has seen in a current image, so an absent one is a success. */
   @WireTag(5)
   record DeleteTopics(List<UUID> topicIds, @Since(8) @Nullable MutationQuota quota)

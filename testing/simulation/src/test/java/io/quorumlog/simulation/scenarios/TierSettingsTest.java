@@ -8,6 +8,8 @@ import java.util.List;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the settings of a tiered topic do, and which are refused. */
 class TierSettingsTest {
@@ -55,6 +57,27 @@ class TierSettingsTest {
 
     assertThat(tier.scenario.cluster.getImage().getTopic("orders").getConfig())
         .matches(config -> !config.compactionEnabled() && config.deletionEnabled());
+  }
+
+  @Test
+  void keepsPolicyOfTieredTopicIfControllersFilesChangeDefault() {
+    var tier = new TierScenario();
+    tier.enableTier();
+    tier.stopNodes();
+    tier.scenario
+        .cluster
+        .getControllers()
+        .forEach(node -> node.setSetting("log.cleanup.policy", "compact"));
+    tier.startNodes();
+    tier.scenario.runForMillis(3000);
+    tier.scenario.cluster.createPartition("other", List.of(1));
+
+    var image = tier.scenario.cluster.getImage();
+    assertThat(image.getTopic("other").getConfig().compactionEnabled()).isTrue();
+    assertThat(image.getTopic("orders").getConfig())
+        .matches(config -> !config.compactionEnabled() && config.deletionEnabled());
+    assertThat(tier.changeTopic("leader.replication.throttled.replicas", "*"))
+        .isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -143,6 +166,26 @@ class TierSettingsTest {
     tier.scenario.runForMillis(5000);
 
     assertThat(tier.remote.listObjects()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesRemoteRecordsIfTierIsEnabledAgainBeforeSweep(boolean hasLeader) {
+    TierScenario tier = createTierWithRemoteRecords();
+    if (!hasLeader) {
+      tier.recovery.losePower(1, 2, 3);
+      tier.scenario.runForMillis(10_000);
+    }
+
+    assertThat(tier.changeTopic("remote.storage.enable", "false")).isEqualTo(Errors.NONE);
+    assertThat(tier.changeTopic("remote.storage.enable", "true")).isEqualTo(Errors.NONE);
+    assertThat(tier.changeTopic("remote.log.delete.on.disable", null)).isEqualTo(Errors.NONE);
+    tier.startNodes();
+    List<String> values = tier.produceRemoteValues("second", 10);
+    tier.scenario.runForMillis(1000);
+
+    assertThat(tier.readValues()).isEqualTo(values);
+    assertThat(tier.remote.readAllRecords()).hasSameSizeAs(values);
   }
 
   @Test
