@@ -1,5 +1,6 @@
 package io.quorumlog.recovery;
 
+import io.quorumlog.metadata.PendingDeletion;
 import io.quorumlog.metadata.RemoteStorageConfig;
 import io.quorumlog.metadata.TopicConfig;
 import java.util.List;
@@ -61,6 +62,8 @@ final class RetentionMerge {
 
   /** Without the tier, the records that have left the brokers' disks would be unreadable. */
   private void mergeTiering() {
+    // In the lost metadata, the partitions may have completed it and evicted other records.
+    overrides.remove(PendingDeletion.KEY);
     if (!current.remote().isEnabled()
         && configs.stream().anyMatch(config -> config.remote().isEnabled())) {
       overrides.put("remote.storage.enable", "true");

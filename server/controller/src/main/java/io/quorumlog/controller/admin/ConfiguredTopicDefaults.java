@@ -23,6 +23,9 @@ final class ConfiguredTopicDefaults {
   private static final Logger LOG = LoggerFactory.getLogger(ConfiguredTopicDefaults.class);
   private static final String RETENTION_KEY = "log.retention.ms";
 
+  /** Bounds one batch. The defaults change in the round after the last such topic. */
+  private static final int MAX_PINNED_TOPIC_COUNT = 100;
+
   private static final Setting<Integer> RETENTION_HOURS =
       Setting.ofInt(
           "log.retention.hours",
@@ -70,8 +73,18 @@ final class ConfiguredTopicDefaults {
     }
     Map<String, String> updated = new TreeMap<>(stored);
     updated.putAll(values);
+    var change = new MetadataRecord.SetBrokerConfig(BrokerConfigs.CONTROLLER_FILE, updated);
+    List<MetadataRecord> pins =
+        RemoteStorageRules.listTopicsInheritingCompaction(image, change).stream()
+            .limit(MAX_PINNED_TOPIC_COUNT)
+            .<MetadataRecord>map(RemoteStorageRules::pinCleanupPolicy)
+            .toList();
+    if (!pins.isEmpty()) {
+      LOG.info("{} tiered topics keep their cleanup.policy instead of the new default", pins.size());
+      return pins;
+    }
     LOG.info("Changing the configured topic defaults from {} to {}", stored, updated);
-    return List.of(new MetadataRecord.SetBrokerConfig(BrokerConfigs.CONTROLLER_FILE, updated));
+    return List.of(change);
   }
 
   private static Map<String, String> parseValues(Settings settings) {

@@ -109,6 +109,8 @@ public final class TopicAdministration implements AdminOperations {
           case Synchronize _ -> new Decision<>(List.of(), List.of());
           case AdminRequest.SetStoreLocation report ->
               new Decision<>(BrokerConfigChanges.planStoreLocation(image, report), List.of());
+          case AdminRequest.CompleteRemoteDeletion report ->
+              new Decision<>(RemoteStorageRules.planDeletionReport(image, report), List.of());
           case CreateTopics creation -> createTopics(image, creation);
           case GrowTopics(List<TopicGrowth> topics, boolean validateOnly, MutationQuota quota) -> {
             var allocator = new PartitionAllocator(image, placer, limits, 0);

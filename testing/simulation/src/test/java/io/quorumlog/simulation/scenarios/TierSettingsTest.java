@@ -173,6 +173,8 @@ class TierSettingsTest {
   void deletesRemoteRecordsIfTierIsEnabledAgainBeforeSweep(boolean hasLeader) {
     TierScenario tier = createTierWithRemoteRecords();
     if (!hasLeader) {
+      // Otherwise the power loss undoes the last eviction.
+      tier.scenario.runForMillis(1000);
       tier.recovery.losePower(1, 2, 3);
       tier.scenario.runForMillis(10_000);
     }
