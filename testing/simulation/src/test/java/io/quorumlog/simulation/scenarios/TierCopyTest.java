@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored copy has its original's ids and bucket. The two take turns on the same machines. */
 class TierCopyTest {
@@ -77,6 +78,14 @@ class TierCopyTest {
     setCopyName("");
     restoreOriginal.run();
     checkOwner();
+  }
+
+  @Test
+  @ExpectedToFail("a block-level clone that starts first equals a restart in every respect")
+  void changesNoObjectIfCloneStartsFirstAtSameAddresses() {
+    tier.stopNodes();
+
+    checkCopy(Removal.DELETE_RECORDS);
   }
 
   @Test

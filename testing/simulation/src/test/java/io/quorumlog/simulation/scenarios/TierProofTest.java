@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No record is evicted on evidence that time, a restore or a compaction has invalidated. */
 class TierProofTest {
@@ -163,7 +164,7 @@ class TierProofTest {
   @Test
   void neverServesCommitThatRestoreHasUndone() {
     startCluster(new TierScenario());
-    List<StoredObject> undoneObjects = abortTransactionAfterRestore();
+    List<StoredObject> undoneObjects = abortTransactionAfterRestore(() -> {});
     tier.waitUntilEvicted();
     assertThat(readCommittedKeys()).containsExactly("later");
 
@@ -180,9 +181,22 @@ class TierProofTest {
   }
 
   @Test
+  @ExpectedToFail("a rejection marker does not name the history that has stored it")
+  void servesCommitAgainAfterSecondRestoreToLaterBackup() {
+    startCluster(new TierScenario());
+    List<Runnable> laterRestores = new ArrayList<>();
+    abortTransactionAfterRestore(() -> laterRestores.add(backUpNodes()));
+    tier.waitUntilEvicted();
+
+    laterRestores.getFirst().run();
+
+    assertThat(readCommittedKeys()).isEqualTo(Scenario.createValues("open", 10));
+  }
+
+  @Test
   void keepsLocalRecordsOfUndoneCommitBelowFeatureLevelOfRejections() {
     startCluster(TierScenario.createAtLevel(FeatureLevels.TIER_PROOFS - 1));
-    List<StoredObject> undoneObjects = abortTransactionAfterRestore();
+    List<StoredObject> undoneObjects = abortTransactionAfterRestore(() -> {});
     scenario.runForMillis(5000);
 
     assertThat(readCommittedKeys()).containsExactly("later");
@@ -325,7 +339,7 @@ class TierProofTest {
   }
 
   /** Returns the objects that were uploaded after the commit, which the restore has undone. */
-  private List<StoredObject> abortTransactionAfterRestore() {
+  private List<StoredObject> abortTransactionAfterRestore(Runnable beforeRestore) {
     tier.enableTier();
     var requests = new TransactionRequests(scenario.client, "producer", true);
     ProducerIdentity producer = tier.beginTransaction(requests, Scenario.createValues("open", 10));
@@ -334,6 +348,7 @@ class TierProofTest {
     scenario.runForMillis(500);
     tier.waitUntilEvicted();
     List<StoredObject> undoneObjects = tier.remote.listObjects();
+    beforeRestore.run();
 
     restoreBackup.run();
     tier.endTransaction(requests, producer, /* isCommit= */ false);
