@@ -21,7 +21,10 @@ A leader compares only objects that it has not uploaded itself, so the usual obj
 **Wrong guess: that a verified replacement makes a rejection safe.** Two leaders can each reject the other's choice, if the first marker arrives late. The replacement must come from a later leader than the rejected object, or from the current one.
 `spec/eviction-proof.pml` fails without that rule.
 
-**Not covered:** a marker names no history. If a cluster is restored without its bucket, replaces an object, and is then restored to a later backup that had evicted the first object, it serves the replacement.
+**Wrong guess: that a rejection holds in every history.** A cluster was restored without its bucket, replaced an object, and was then restored to a later backup that had evicted the first object. It served the replacement.
+A marker now names its controller term. If the metadata contradicts that term, the marker is void, and its object is preferred to the replacement.
+
+**Not covered:** such a replacement still wins if the cluster stopped between its upload and the marker, and a recovery that loses the marker's term from every node voids a valid marker.
 A replica outside the ISR can also adopt a start offset before it has the commit marker of those records. If `recover` elects it and the transaction is aborted, the store still serves the first outcome.
 
 ## Expiry

@@ -70,8 +70,8 @@ public final class FeatureLevels {
   public static final int REMOTE_SUMMARIES = 8;
 
   /**
-   * The lowest level at which the metadata records the object store's location and pending deletions, and the store has
-   * rejection markers and the tokens of its owner's disks.
+   * The lowest level at which the metadata records the object store's location and pending
+   * deletions, and the store has rejection markers and the tokens of its owner's disks.
    */
   public static final int TIER_PROOFS = 9;
 

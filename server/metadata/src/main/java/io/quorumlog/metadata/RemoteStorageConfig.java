@@ -1,6 +1,7 @@
 package io.quorumlog.metadata;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * The part of a {@link TopicConfig} that concerns the object store.
  *

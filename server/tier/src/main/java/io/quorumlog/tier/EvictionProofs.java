@@ -129,7 +129,7 @@ final class EvictionProofs {
     long readBackOffset =
         getEndOffset(evictable.stream().takeWhile(span -> isReadBack(span.object())).toList());
     RemoteObject object = streamRejectableObjects(readBackOffset).findFirst().orElse(null);
-    if (object == null) {
+    if (object == null || !ownership.mayDelete()) {
       return false;
     }
     // The marker of an earlier leader may still arrive, and reject these in favor of the object.
@@ -145,7 +145,11 @@ final class EvictionProofs {
       catalog.supersedeObjects(earlierObjects);
       return false;
     }
-    var marker = new RejectionMarker(object, Math.max(object.startOffset(), log.getStartOffset()));
+    var marker =
+        RejectionMarker.fromImage(
+            object,
+            Math.max(object.startOffset(), log.getStartOffset()),
+            environment.metadata().getImage());
     client.putObject(
         partition.getPrefix() + marker.formatName(),
         List.of(),

@@ -1,5 +1,6 @@
 package io.quorumlog.tier;
 
+import io.quorumlog.metadata.ControllerTerms;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.RemoteSummary;
 import java.util.ArrayList;
@@ -49,6 +50,9 @@ final class ObjectCatalog {
   private final List<DeletionMarker> markers = new ArrayList<>();
   private final List<RejectionMarker> rejections = new ArrayList<>();
 
+  /** The rejections of an undone history, whose replacements may differ from this log. */
+  private final List<RejectionMarker> undoneRejections = new ArrayList<>();
+
   /** How often each object was found damaged. */
   private final Map<RemoteObject, Integer> failureCounts = new HashMap<>();
 
@@ -79,12 +83,13 @@ final class ObjectCatalog {
    *
    * @param uncleanLeaderEpoch that of the partition's last unclean election, if any
    */
-  void applyListing(List<String> names, int uncleanLeaderEpoch) {
+  void applyListing(List<String> names, int uncleanLeaderEpoch, ControllerTerms terms) {
     Set<RemoteObject> knownObjects = new HashSet<>(objects);
     objects.clear();
     futureObjects.clear();
     markers.clear();
     rejections.clear();
+    undoneRejections.clear();
     divergedObjectCount = 0;
     for (String name : names) {
       DeletionMarker marker = DeletionMarker.parseName(name);
@@ -93,7 +98,7 @@ final class ObjectCatalog {
       }
       RejectionMarker rejection = RejectionMarker.parseName(name);
       if (rejection != null) {
-        rejections.add(rejection);
+        (rejection.isUndone(terms) ? undoneRejections : rejections).add(rejection);
       }
       RemoteObject object = RemoteObject.parseName(name);
       if (object == null) {
@@ -339,7 +344,7 @@ final class ObjectCatalog {
 
   /** Returns up to {@code maxCount} rejections whose objects {@code marker} has let go. */
   List<RejectionMarker> listDeletableRejections(DeletionMarker marker, int maxCount) {
-    return rejections.stream()
+    return Stream.concat(rejections.stream(), undoneRejections.stream())
         .filter(
             rejection ->
                 marker.coversRecords(
@@ -376,6 +381,7 @@ final class ObjectCatalog {
   void removeMarkers(List<DeletionMarker> deletedMarkers, List<RejectionMarker> deletedRejections) {
     markers.removeAll(deletedMarkers);
     rejections.removeAll(deletedRejections);
+    undoneRejections.removeAll(deletedRejections);
   }
 
   TierStatistics.Usage measureUsage(long pendingBytes) {
@@ -423,6 +429,10 @@ final class ObjectCatalog {
         && !supersededObjects.contains(object);
   }
 
+  private boolean hasUndoneRejection(RemoteObject object) {
+    return undoneRejections.stream().anyMatch(rejection -> rejection.object().equals(object));
+  }
+
   private void selectSpans() {
     tombstoneHorizon = log.getTombstoneHorizon();
     spans.clear();
@@ -433,6 +443,7 @@ final class ObjectCatalog {
                 .thenComparingInt(object -> failureCounts.getOrDefault(object, 0))
                 .thenComparingInt(object -> readErrorCounts.getOrDefault(object, 0))
                 .thenComparing(supersededObjects::contains)
+                .thenComparing(object -> !hasUndoneRejection(object))
                 .thenComparing(LATEST_FIRST));
     long offset = log.getEarliestOffset();
     for (int index = 0; index < objects.size() || !candidates.isEmpty(); ) {

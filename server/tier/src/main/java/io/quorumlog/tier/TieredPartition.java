@@ -1,5 +1,6 @@
 package io.quorumlog.tier;
 
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.Replica;
@@ -164,14 +165,11 @@ final class TieredPartition {
     if (names != null && isReadable()) {
       listedNanos = environment.loop().getNanos();
       listingStartNanos = startNanos;
+      ClusterImage image = environment.metadata().getImage();
       catalog.applyListing(
           names,
-          environment
-              .metadata()
-              .getImage()
-              .getRecoveryStates()
-              .getState(replica.getPartitionId())
-              .uncleanLeaderEpoch());
+          image.getRecoveryStates().getState(replica.getPartitionId()).uncleanLeaderEpoch(),
+          image.getControllerTerms());
       logAbsentOffsets();
     }
     listingWaiters.notifyWaiters();

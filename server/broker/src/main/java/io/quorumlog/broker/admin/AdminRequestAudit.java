@@ -58,7 +58,10 @@ record AdminRequestAudit(RequestContext context, ClusterImage image) {
   private List<AuditLine> describeItem(AdminRequest request, int index, TopicResult result) {
     boolean isValidated = result.errorCode() == Errors.NONE.code();
     return switch (request) {
-      case AdminRequest.Synchronize _, AdminRequest.SetStoreLocation _, AdminRequest.CompleteRemoteDeletion _ -> List.of();
+      case AdminRequest.Synchronize _,
+          AdminRequest.SetStoreLocation _,
+          AdminRequest.CompleteRemoteDeletion _ ->
+          List.of();
       case AdminRequest.CreateTopics creation ->
           creation.validateOnly()
               ? List.of()

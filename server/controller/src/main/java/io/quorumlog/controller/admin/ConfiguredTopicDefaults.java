@@ -80,7 +80,8 @@ final class ConfiguredTopicDefaults {
             .<MetadataRecord>map(RemoteStorageRules::pinCleanupPolicy)
             .toList();
     if (!pins.isEmpty()) {
-      LOG.info("{} tiered topics keep their cleanup.policy instead of the new default", pins.size());
+      LOG.info(
+          "{} tiered topics keep their cleanup.policy instead of the new default", pins.size());
       return pins;
     }
     LOG.info("Changing the configured topic defaults from {} to {}", stored, updated);

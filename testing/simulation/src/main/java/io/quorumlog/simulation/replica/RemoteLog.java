@@ -123,8 +123,7 @@ public record RemoteLog(SimulatedObjectStore store, String prefix) {
   long findServedEndOffset(StoredObject object) {
     String markerPrefix = object.key() + ".";
     return store.listKeys(markerPrefix).stream()
-        .mapToLong(
-            key -> Long.parseLong(key.substring(markerPrefix.length()).replace(".rejected", "")))
+        .mapToLong(key -> Long.parseLong(key.substring(markerPrefix.length()).split("_", -1)[0]))
         .reduce(object.endOffset(), Math::min);
   }
 

@@ -19,7 +19,6 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No record is evicted on evidence that time, a restore or a compaction has invalidated. */
 class TierProofTest {
@@ -181,7 +180,6 @@ class TierProofTest {
   }
 
   @Test
-  @ExpectedToFail("a rejection marker does not name the history that has stored it")
   void servesCommitAgainAfterSecondRestoreToLaterBackup() {
     startCluster(new TierScenario());
     List<Runnable> laterRestores = new ArrayList<>();
