@@ -96,7 +96,7 @@ final class AuthenticationTarget implements Target {
         image.getTopics().stream().filter(topic -> !topic.getName().equals("a")).toList());
   }
 
-  private static void createUser(RawClient administrator) {
+  static void createCredential(RawClient administrator) {
     var credential =
         new ScramCredentialUpsertion()
             .setName(SaslLogin.USER_NAME)
@@ -108,6 +108,10 @@ final class AuthenticationTarget implements Target {
         new AlterUserScramCredentialsRequestData().setUpsertions(List.of(credential)),
         0,
         ApiMessage.class);
+  }
+
+  private static void createUser(RawClient administrator) {
+    createCredential(administrator);
     var acls = List.of(createAcl(ResourceType.TOPIC, "a"), createAcl(ResourceType.GROUP, "g"));
     administrator.exchangeRequest(
         new CreateAclsRequestData().setCreations(acls), 1, ApiMessage.class);

@@ -107,6 +107,12 @@ final class RawClient implements ConnectionHandler {
     return ByteBufUtil.getBytes(reply);
   }
 
+  /** Like {@link #sendBytes}, but waits for the response or a disconnect, and decodes nothing. */
+  void exchangeBytes(ApiKeys apiKey, short version, byte[] remainder) {
+    ByteBuf header = Unpooled.buffer().writeShort(apiKey.id).writeShort(version).writeInt(0);
+    var _ = exchangeBareFrame(ByteBufUtil.getBytes(header.writeBytes(remainder)));
+  }
+
   boolean isConnected() {
     return connection != null && connection.isOpen();
   }
