@@ -184,12 +184,27 @@ final class ObjectCache {
   private void startLoads() {
     while (!waitingLoads.isEmpty() && !isRetryScheduled) {
       Load load = waitingLoads.element();
-      // Indexes alone must not keep out the blocks that their readers need.
-      if (freeSpace(load.entry().sizeBytes) || unconsumedBytes == 0) {
+      if (freeSpace(load.entry().sizeBytes) || usedBytes == 0) {
         startLoad(waitingLoads.remove());
       } else {
+        // Indexes alone must not keep out the blocks that their readers need.
+        if (unconsumedBytes == 0) {
+          startFirstBlockLoad();
+        }
         isRetryScheduled = true;
         loop.schedule(SPACE_BACKOFF_NANOS, this::retryLoads);
+      }
+    }
+  }
+
+  /** The cache exceeds its limit by at most this block. */
+  private void startFirstBlockLoad() {
+    for (Iterator<Load> iterator = waitingLoads.iterator(); iterator.hasNext(); ) {
+      Load load = iterator.next();
+      if (!load.key().isIndex()) {
+        iterator.remove();
+        startLoad(load);
+        return;
       }
     }
   }

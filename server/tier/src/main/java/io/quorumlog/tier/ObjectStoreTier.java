@@ -75,8 +75,15 @@ public final class ObjectStoreTier implements StorageTier {
     if (partition.isListed()) {
       answer.run();
     } else {
-      var _ = loop.schedule(TimestampLookup.STORE_WAIT_NANOS, answer);
-      partition.requestListing(answer);
+      var waiter = new RequestWaiter(answer);
+      var _ =
+          loop.schedule(
+              TimestampLookup.STORE_WAIT_NANOS,
+              () -> {
+                waiter.cancel();
+                answer.run();
+              });
+      partition.requestListing(waiter);
     }
   }
 

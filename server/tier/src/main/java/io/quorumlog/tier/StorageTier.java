@@ -20,7 +20,7 @@ public interface StorageTier {
    * exceed {@code maxBytes}. It never waits.
    *
    * @param onProgress after a null result, runs in a later task once another call may succeed.
-   *     Equal instances run once.
+   *     A client's request passes the same {@link RequestWaiter} to all its calls.
    */
   @Nullable RemoteRecords readRecords(
       Replica leader, long fromOffset, long toOffset, int maxBytes, Runnable onProgress);

@@ -38,6 +38,11 @@ final class TimestampLookup {
   private @Nullable Timer timer;
   private boolean isComplete;
 
+  /** The step to repeat when the store has answered. */
+  private Runnable pendingStep = () -> {};
+
+  private final RequestWaiter waiter = new RequestWaiter(() -> pendingStep.run());
+
   TimestampLookup(Services services, Replica leader, Consumer<TimestampSearch> callback) {
     this.services = services;
     this.leader = leader;
@@ -92,7 +97,7 @@ final class TimestampLookup {
       return;
     }
     if (!partition.isListed()) {
-      partition.requestListing(() -> findRemoteMaximum(localResult));
+      partition.requestListing(prepareWaiter(() -> findRemoteMaximum(localResult)));
       return;
     }
     long earliestOffset = log.getEarliestOffset();
@@ -125,7 +130,7 @@ final class TimestampLookup {
     long nextOffset = Math.max(fromOffset, log.getEarliestOffset());
     while (nextOffset < log.getStartOffset() && scan.canMatch(getMaxRemoteTimestamp())) {
       long offset = nextOffset;
-      Runnable retry = () -> scanRemoteRecords(scan, offset, onScanned);
+      Runnable retry = prepareWaiter(() -> scanRemoteRecords(scan, offset, onScanned));
       TieredPartition partition = findPartition();
       Span span = partition == null ? null : partition.findSpan(offset, retry);
       if (partition == null || span == null) {
@@ -172,6 +177,12 @@ final class TimestampLookup {
     return block.writerIndex(endIndex);
   }
 
+  /** A search waits for one event at a time. */
+  private RequestWaiter prepareWaiter(Runnable step) {
+    pendingStep = step;
+    return waiter;
+  }
+
   /** Returns an upper bound. */
   private long getMaxRemoteTimestamp() {
     RemoteSummary summary = log.getRemoteSummary();
@@ -204,6 +215,7 @@ final class TimestampLookup {
   private void completeLookup(TimestampSearch result) {
     if (!isComplete) {
       isComplete = true;
+      waiter.cancel();
       if (timer != null) {
         timer.cancel();
       }

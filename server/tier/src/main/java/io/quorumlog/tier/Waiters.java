@@ -9,6 +9,13 @@ final class Waiters {
 
   void addWaiter(Runnable callback) {
     callbacks.add(callback);
+    if (callback instanceof RequestWaiter waiter) {
+      waiter.events.add(this);
+    }
+  }
+
+  void removeWaiter(RequestWaiter waiter) {
+    callbacks.remove(waiter);
   }
 
   boolean isEmpty() {
@@ -19,6 +26,11 @@ final class Waiters {
   void notifyWaiters() {
     Set<Runnable> notified = callbacks;
     callbacks = new LinkedHashSet<>();
-    notified.forEach(Runnable::run);
+    for (Runnable callback : notified) {
+      if (callback instanceof RequestWaiter waiter && !callbacks.contains(waiter)) {
+        waiter.events.remove(this);
+      }
+      callback.run();
+    }
   }
 }

@@ -216,7 +216,6 @@ class RequestCostTest {
   private void compareCosts(String description, IntFunction<Cost> measurement) {
     Cost small = measurement.apply(SMALL_COUNT);
     Cost large = measurement.apply(LARGE_COUNT);
-    if (large.cpuNanos > 150_000_000) System.out.println("COST " + description + small + large);
     if (large.allocatedBytes > MAX_GROWTH * small.allocatedBytes + ALLOCATION_SLACK_BYTES
         || large.cpuNanos > MAX_GROWTH * small.cpuNanos + CPU_SLACK_NANOS) {
       violations.add("%s: %s grows to %s".formatted(description, small, large));

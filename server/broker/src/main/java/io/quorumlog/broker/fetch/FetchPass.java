@@ -421,7 +421,7 @@ final class FetchPass {
             partition.fetchOffset,
             partition.getVisibleEndOffset(log),
             limitBytes,
-            partition.createWakeUpTask());
+            fetch.getStoreWaiter());
     if (records == null && !leader.isLeader()) {
       // The load continues. An empty response would keep the client from a successor.
       addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.tier.RequestWaiter;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -38,6 +39,7 @@ final class PendingFetch extends Deadlines.Entry {
   private final int maxBytes;
   private final int requestedMaxBytes;
   private @Nullable FetchLookups lookups;
+  private @Nullable RequestWaiter storeWaiter;
   private boolean wakeUpScheduled;
   private boolean waitsForTick;
   private boolean slicedPassRunning;
@@ -128,6 +130,14 @@ final class PendingFetch extends Deadlines.Entry {
     return lookups;
   }
 
+  /** A partition with unread remote records stays in the ready queue, so a wake-up suffices. */
+  RequestWaiter getStoreWaiter() {
+    if (storeWaiter == null) {
+      storeWaiter = new RequestWaiter(this::wakeUp);
+    }
+    return storeWaiter;
+  }
+
   boolean hasStartedBacklogReads() {
     return lookups != null && lookups.hasStartedBacklogReads();
   }
@@ -152,9 +162,7 @@ final class PendingFetch extends Deadlines.Entry {
     }
     finished = true;
     cancelTimeout();
-    if (lookups != null) {
-      lookups.close();
-    }
+    releaseResources();
     session.pendingFetch = null;
     if (session.id == FetchSession.NO_SESSION_ID) {
       session.close();
@@ -232,6 +240,15 @@ final class PendingFetch extends Deadlines.Entry {
     session.readyPartitions.forEach(SessionPartition::subscribe);
   }
 
+  private void releaseResources() {
+    if (lookups != null) {
+      lookups.close();
+    }
+    if (storeWaiter != null) {
+      storeWaiter.cancel();
+    }
+  }
+
   private boolean hasRunningLookups() {
     return lookups != null && lookups.hasRunningTasks();
   }
@@ -277,9 +294,7 @@ final class PendingFetch extends Deadlines.Entry {
     } else {
       context.sendEncodedResponse(output -> encoder.accept(CompositeOutput.createCopying(output)));
     }
-    if (lookups != null) {
-      lookups.close();
-    }
+    releaseResources();
     if (session.id == FetchSession.NO_SESSION_ID) {
       session.close();
     } else {

@@ -139,21 +139,6 @@ final class SessionPartition implements Replica.Listener {
         : log.listAbortedTransactions(fetchOffset, records.getEndOffset());
   }
 
-  /** Returns a task that has the partition examined again. All results are equal. */
-  Runnable createWakeUpTask() {
-    return new WakeUpTask(this);
-  }
-
-  private record WakeUpTask(SessionPartition partition) implements Runnable {
-    @Override
-    public void run() {
-      // A partition with unread records has stayed in the ready queue.
-      if (partition.session.pendingFetch != null) {
-        partition.session.pendingFetch.wakeUp();
-      }
-    }
-  }
-
   boolean hasUnreportedOffsets(ReadableLog log) {
     return log.getHighWatermark() != reportedHighWatermark
         || log.getEarliestOffset() != reportedStartOffset;

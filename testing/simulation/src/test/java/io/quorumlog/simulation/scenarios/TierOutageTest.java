@@ -2,6 +2,16 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import javax.management.ObjectName;
+import javax.management.JMException;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.lang.management.ManagementFactory;
+import io.quorumlog.simulation.client.SimulatedClient;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +33,40 @@ class TierOutageTest {
   @Test
   void searchesTimestampAboveRemoteRecords() {
     assertThat(tier.listOffset(Long.MAX_VALUE).error()).isEqualTo(Errors.NONE);
+  }
+
+  /** A new leader waits for a listing, and the old one for a block. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsNothingOfAnsweredFetches(boolean changesLeader) throws JMException {
+    if (changesLeader) {
+      tier.scenario.crashAndFence(1);
+    }
+    int leaderId = tier.scenario.waitForLeader();
+    FetchRequestData request =
+        SimulatedClient.createFetch(tier.scenario.partition, -1, 0, 1000).setMaxWaitMs(0);
+
+    for (int count = 0; count < 1000; count++) {
+      tier.scenario.client.sendRequest(leaderId, request, 12, FetchResponseData.class, _ -> {});
+    }
+    tier.scenario.runForMillis(500);
+
+    assertThat(tier.scenario.getEventCount("client.Fetch.NONE")).isGreaterThanOrEqualTo(1000);
+    assertThat(countLiveObjects("io.quorumlog.broker.fetch.SessionPartition")).isLessThan(500);
+  }
+
+  private static long countLiveObjects(String className) throws JMException {
+    Object histogram =
+        ManagementFactory.getPlatformMBeanServer()
+            .invoke(
+                new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                "gcClassHistogram",
+                new Object[] {new String[0]},
+                new String[] {String[].class.getName()});
+    Matcher row =
+        Pattern.compile("(\\d+) +\\d+ +" + Pattern.quote(className) + "\\s")
+            .matcher(histogram.toString());
+    return row.find() ? Long.parseLong(row.group(1)) : 0;
   }
 
   @Test
