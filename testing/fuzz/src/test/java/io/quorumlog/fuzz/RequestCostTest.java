@@ -2,6 +2,7 @@ package io.quorumlog.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -193,6 +194,8 @@ class RequestCostTest {
       }
       requests.addAll(newestByPath.values());
     }
+    // The other requests need the topic that this one deletes.
+    requests.sort(Comparator.comparing(request -> request.apiKey() == ApiKeys.DELETE_TOPICS));
     return requests;
   }
 
