@@ -20,9 +20,15 @@ batches wait for the usual thresholds of a rewrite.
 **A fault of this fix:** While any removed segment awaited its checkpoint, no rewrite could enter the reserve, and a small one started no early checkpoint. So the cleaner
 stood still for `log.checkpoint.interval.ms` again and again. A blocked compaction now requests that checkpoint (`CompactionScaleTest.doesNotWaitForCheckpointIntervalWhileSpaceIsShort`).
 
-**Still open.** The rewrite of one segment must fit beside the compaction's own output. With 2.5 GB in 32 partitions and 400 MiB above the reserve, on an overloaded machine, release 0.6.0 wrote segments of at most 128 MiB and
+**Full-size segments.** The rewrite of one segment must fit beside the compaction's own output. With 2.5 GB in 32 partitions and 400 MiB above the reserve, on an overloaded machine, release 0.6.0 wrote segments of at most 128 MiB and
 took 295 MiB, in one run. The first version that wrote large batches once had segments above 240 MiB, and two runs took 424 and 446 MiB and refused writes for 22 s.
-Merges also make segments of that size. `keepsReserveWhileSegmentsOfTheFullSizeAreCompacted` is expected to fail.
+Merges also make segments of that size.
 
 **A failed fix:** pausing compaction early enough to leave one full segment above the reserve. That test still took 3.7 MB of its 2.6 MB (simulated). Compaction overshoots any limit by one output segment, and had grown to 1 MB although the limit was 0.2 MB.
 A second rewrite also started inside the reserve, while the first one's input awaited its checkpoint.
+
+**The fix of that:** with at most four segments of space above the reserve, the cleaner computes how much compaction may add while the copy of the largest segment, or of the running rewrite, still fits. Compaction pauses at half of that,
+and ends each output segment at a quarter, which bounds the overshoot. Removed segments count only once a checkpoint has freed them. A first version counted them at once, and ignored compaction's open segment: it took 3.5 MB.
+`keepsReserveWhileSegmentsOfTheFullSizeAreCompacted` now passes.
+
+Its cost is more copying in that range. If the space above the reserve is less than the live bytes of the largest segment and a sixteenth more, a rewrite of that segment still enters the reserve, because nothing else would free it.

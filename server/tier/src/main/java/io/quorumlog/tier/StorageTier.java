@@ -19,8 +19,8 @@ public interface StorageTier {
    * offset and the start offset. They end at or below {@code toOffset}, and only the first may
    * exceed {@code maxBytes}. It never waits.
    *
-   * @param onProgress after a null result, runs in a later task once another call may succeed.
-   *     A client's request passes the same {@link RequestWaiter} to all its calls.
+   * @param onProgress after a null result, runs in a later task once another call may succeed. A
+   *     client's request passes the same {@link RequestWaiter} to all its calls.
    */
   @Nullable RemoteRecords readRecords(
       Replica leader, long fromOffset, long toOffset, int maxBytes, Runnable onProgress);

@@ -2,18 +2,15 @@ package io.quorumlog.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Comparator;
-import org.apache.kafka.common.message.CreateTopicsResponseData;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import io.quorumlog.broker.admin.AdminSettings;
 import com.sun.management.ThreadMXBean;
+import io.quorumlog.broker.admin.AdminSettings;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.fuzz.ScaledRequest.Keys;
 import io.quorumlog.simulation.SimulatedCluster;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +18,9 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -66,26 +66,62 @@ class RequestCostTest {
           .setting("log.cache.bytes", 16 << 20)
           .setting("log.checkpoint.bytes", 64 << 20)
           .build();
-  private final RawClient superUser = new RawClient(cluster.getSimulator(), cluster.getCoordinatorId("id"));
+  private final RawClient superUser =
+      new RawClient(cluster.getSimulator(), cluster.getCoordinatorId("id"));
   private final Map<String, Object> values = new HashMap<>();
   private final List<String> violations = new ArrayList<>();
   private int requestCount;
 
   RequestCostTest() {
     cluster.stopCheckingHistory();
-    for (String field : "name topic topics topic_names resource_name subscribed_topic_names key".split(" ")) {
+    for (String field :
+        "name topic topics topic_names resource_name subscribed_topic_names key".split(" ")) {
       values.put(field, "a");
     }
     values.putAll(
         Map.of(
-            "replica_id", -1, "current_leader_epoch", -1, "generation_id_or_member_epoch", -1,
-            "acks", -1, "session_epoch", -1, "max_bytes", 1 << 20, "resource_type", 2,
-            "num_partitions", 1, "replication_factor", 1, "validate_only", 1));
+            "replica_id",
+            -1,
+            "current_leader_epoch",
+            -1,
+            "generation_id_or_member_epoch",
+            -1,
+            "acks",
+            -1,
+            "session_epoch",
+            -1,
+            "max_bytes",
+            1 << 20,
+            "resource_type",
+            2,
+            "num_partitions",
+            1,
+            "replication_factor",
+            1,
+            "validate_only",
+            1));
     values.putAll(
         Map.of(
-            "timeout_ms", 100, "session_timeout_ms", 10_000, "rebalance_timeout_ms", 100,
-            "protocol_type", "consumer", "principal", "User:bob", "host", "*",
-            "resource_pattern_type", 3, "operation", 3, "permission_type", 3, "entity_type", "user"));
+            "timeout_ms",
+            100,
+            "session_timeout_ms",
+            10_000,
+            "rebalance_timeout_ms",
+            100,
+            "protocol_type",
+            "consumer",
+            "principal",
+            "User:bob",
+            "host",
+            "*",
+            "resource_pattern_type",
+            3,
+            "operation",
+            3,
+            "permission_type",
+            3,
+            "entity_type",
+            "user"));
     values.put("entity_name", "bob");
   }
 
@@ -143,8 +179,10 @@ class RequestCostTest {
     }
     cluster.waitUntilConverged();
     var addition =
-        new ScaledRequest(ApiKeys.ADD_PARTITIONS_TO_TXN, (short) 3, ".v3_and_below_topics.partitions");
-    var description = new ScaledRequest(ApiKeys.DESCRIBE_TRANSACTIONS, (short) 0, ".transactional_ids");
+        new ScaledRequest(
+            ApiKeys.ADD_PARTITIONS_TO_TXN, (short) 3, ".v3_and_below_topics.partitions");
+    var description =
+        new ScaledRequest(ApiKeys.DESCRIBE_TRANSACTIONS, (short) 0, ".transactional_ids");
 
     compareCosts(
         "DescribeTransactions",
@@ -153,10 +191,13 @@ class RequestCostTest {
           for (int index = 0; index < elementCount / 2; index++) {
             values.put("name", ScaledRequest.createCollidingName(index));
             superUser.exchangeBytes(
-                addition.apiKey(), addition.version(), addition.encodeRequest(Keys.REPEATED, 1, values));
+                addition.apiKey(),
+                addition.version(),
+                addition.encodeRequest(Keys.REPEATED, 1, values));
           }
           values.put("transactional_ids", values.get("transactional_id"));
-          return measureCost(superUser, description, description.encodeRequest(Keys.REPEATED, 1, values));
+          return measureCost(
+              superUser, description, description.encodeRequest(Keys.REPEATED, 1, values));
         });
   }
 
@@ -170,7 +211,8 @@ class RequestCostTest {
             elementCount -> {
               values.put("group_id", "group-" + requestCount++);
               preparation.run();
-              return measureCost(client, request, request.encodeRequest(keys, elementCount, values));
+              return measureCost(
+                  client, request, request.encodeRequest(keys, elementCount, values));
             });
       }
     }
@@ -187,7 +229,8 @@ class RequestCostTest {
       Map<String, ScaledRequest> newestByPath = new LinkedHashMap<>();
       int minVersion = Math.max(api.minVersion(), apiKey.oldestVersion());
       for (int version = minVersion; version <= api.maxVersion(); version++) {
-        boolean hasTopicIds = apiKey.messageType.requestSchemas()[version].toString().contains("topic_id");
+        boolean hasTopicIds =
+            apiKey.messageType.requestSchemas()[version].toString().contains("topic_id");
         for (ScaledRequest request : ScaledRequest.listRequests(apiKey, (short) version)) {
           newestByPath.put(request.arrayPath() + hasTopicIds, request);
         }

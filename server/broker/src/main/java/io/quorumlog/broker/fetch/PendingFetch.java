@@ -1,6 +1,5 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.tier.RequestWaiter;
 import io.quorumlog.broker.load.LoadMeter;
 import io.quorumlog.broker.request.Deadlines;
 import io.quorumlog.broker.request.LeaderLookup;
@@ -9,6 +8,7 @@ import io.quorumlog.runtime.CompositeOutput;
 import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
+import io.quorumlog.tier.RequestWaiter;
 import io.quorumlog.tier.StorageTier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;

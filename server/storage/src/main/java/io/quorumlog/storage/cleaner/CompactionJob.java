@@ -32,10 +32,13 @@ final class CompactionJob implements CleanerJob {
    * What compactions need from the cleaner.
    *
    * @param totalKeyMapBytes returns the size of the key maps of all jobs
+   * @param maxOutputBytes returns the size at which the next segment must end
    * @param requestHandler queues a request again for a later job
    */
   record Owner(
-      LongSupplier totalKeyMapBytes, BiConsumer<PartitionId, CompactionRequest> requestHandler) {}
+      LongSupplier totalKeyMapBytes,
+      LongSupplier maxOutputBytes,
+      BiConsumer<PartitionId, CompactionRequest> requestHandler) {}
 
   /** A segment holds what remains of this fraction of {@code log.segment.bytes}. */
   private static final int SEGMENT_INPUT_DIVISOR = 4;
@@ -56,7 +59,8 @@ final class CompactionJob implements CleanerJob {
   private @Nullable SegmentWriter writer;
   private int fileNumber;
   private long inputBytes;
-  private long remainingOutputBytes;
+  private long outputBytes;
+  private long maxOutputBytes;
   private boolean isFinished;
 
   /**
@@ -82,7 +86,7 @@ final class CompactionJob implements CleanerJob {
   public long runStep(long maxBytes) throws IOException {
     long readBytes = 0;
     while (readBytes < maxBytes && !isFinished) {
-      if (inputBytes >= maxInputBytes || (writer != null && remainingOutputBytes <= 0)) {
+      if (inputBytes >= maxInputBytes || (writer != null && outputBytes >= maxOutputBytes)) {
         commitSegment();
       } else if (!compactions.isEmpty() && !compactions.getLast().isFinished()) {
         boolean isCopying = compactions.getLast().isCopying();
@@ -109,6 +113,11 @@ final class CompactionJob implements CleanerJob {
   boolean isCompacting(PartitionId partitionId) {
     return compactions.stream()
         .anyMatch(compaction -> compaction.getPartitionId().equals(partitionId));
+  }
+
+  /** Returns the size of the segment that has yet to be committed. */
+  long getOpenOutputBytes() {
+    return outputBytes;
   }
 
   long getKeyMapBytes() {
@@ -158,9 +167,12 @@ final class CompactionJob implements CleanerJob {
     if (writer == null) {
       fileNumber = context.segmentSet().allocateNumber();
       writer = context.createWriter(fileNumber, window);
-      remainingOutputBytes = context.disk().getUsableBytes() / FREE_SPACE_DIVISOR;
+      maxOutputBytes =
+          Math.min(
+              context.disk().getUsableBytes() / FREE_SPACE_DIVISOR,
+              owner.maxOutputBytes().getAsLong());
     }
-    remainingOutputBytes -= batch.readableBytes();
+    outputBytes += batch.readableBytes();
     writer.indexBatch(
         partitionId,
         BatchHeader.getEndOffset(batch, 0),
@@ -178,6 +190,7 @@ final class CompactionJob implements CleanerJob {
 
   private void commitSegment() throws IOException {
     inputBytes = 0;
+    outputBytes = 0;
     if (writer != null) {
       Segment output = writer.finishSegment().withRange(getRangeNumber(), getRangeNumber());
       writer.close();

@@ -164,7 +164,7 @@ final class RewritePolicy {
     return sumOutputBytes(inputs) <= creditBytes + allowanceBytes ? inputs : List.of();
   }
 
-  private long sumOutputBytes(List<Segment> inputs) {
+  long sumOutputBytes(List<Segment> inputs) {
     return inputs.stream()
         .mapToLong(input -> input.getFileBytes() - usage.getDeadBytes(input))
         .sum();

@@ -93,6 +93,12 @@ public final class SegmentCleaner {
    */
   private static final int MAX_COMPACTION_STEPS_PER_TURN = 16;
 
+  /** With more segments of free space, the other limits leave room for a rewrite. */
+  private static final int MAX_CONSTRAINED_SEGMENT_COUNT = 4;
+
+  /** With less than this fraction of a segment to grow by, compaction would mostly copy. */
+  private static final int MIN_GROWTH_DIVISOR = 16;
+
   private final CleanerContext context;
   private final RewritePolicy policy;
   private final long minFreeBytes;
@@ -113,6 +119,12 @@ public final class SegmentCleaner {
    * their shared segments until those are rewritten.
    */
   private long compactionGrowthBytes;
+
+  /**
+   * What compactions may add while the copy of the largest segment still fits above the reserve, or
+   * {@link Long#MAX_VALUE} if that is no constraint or cannot be achieved.
+   */
+  private long growthLimitBytes = Long.MAX_VALUE;
 
   /** Selecting a rewrite visits all segments, so it is repeated only after they have changed. */
   private boolean mayFindRewrite = true;
@@ -179,6 +191,9 @@ public final class SegmentCleaner {
       long usableBytes = context.disk().getUsableBytes();
       long removedBytes = context.segmentSet().getRemovedBytes();
       long growthBytes = context.segmentSet().getGrowthBytes();
+      if (!jobs.containsKey(JobKind.REWRITE)) {
+        growthLimitBytes = computeGrowthLimitBytes(usableBytes, List.of());
+      }
       mayFindRewrite |=
           context.usage().hasStaleSegments()
               || isSpaceLow(usableBytes)
@@ -301,12 +316,40 @@ public final class SegmentCleaner {
   }
 
   /**
+   * Requires that no rewrite has output, which {@code usableBytes} would lack.
+   *
+   * @param inputs those of the rewrite that starts now, if any
+   */
+  private long computeGrowthLimitBytes(long usableBytes, List<Segment> inputs) {
+    if (usableBytes - minFreeBytes > MAX_CONSTRAINED_SEGMENT_COUNT * segmentBytes) {
+      return Long.MAX_VALUE;
+    }
+    long copyBytes = policy.sumOutputBytes(inputs);
+    for (Segment segment : context.segmentSet().getSegments()) {
+      copyBytes = Math.max(copyBytes, policy.sumOutputBytes(List.of(segment)));
+    }
+    long limitBytes =
+        usableBytes
+            - minFreeBytes
+            + compactionGrowthBytes
+            + streamCompactionJobs().mapToLong(CompactionJob::getOpenOutputBytes).sum()
+            - copyBytes;
+    // The next checkpoint frees the removed bytes, so a limit below zero only waits for that.
+    return limitBytes + context.segmentSet().getRemovedBytes() > copyBytes / MIN_GROWTH_DIVISOR
+        ? limitBytes
+        : Long.MAX_VALUE;
+  }
+
+  /**
    * Compaction waits for rewrites once it has taken a third of the space above the reserve, or
-   * about a ninth of what is left of the reserve.
+   * about a ninth of what is left of the reserve, or half of {@link #growthLimitBytes}. It exceeds
+   * those by at most one segment of its own.
    */
   private boolean isCompactionPaused(long usableBytes) {
     return compactionGrowthBytes
-            > Math.max(Math.min(minFreeBytes, usableBytes) / 8, (usableBytes - minFreeBytes) / 2)
+            > Math.min(
+                growthLimitBytes / 2,
+                Math.max(Math.min(minFreeBytes, usableBytes) / 8, (usableBytes - minFreeBytes) / 2))
         && (streamCompactionJobs().findAny().isPresent()
             || !compactionQueues.values().stream().allMatch(CompactionQueue::isEmpty));
   }
@@ -380,9 +423,11 @@ public final class SegmentCleaner {
       inputs =
           policy.selectInputs(segments, compactionInputs, availableBytes, preferredBytes, urgency);
     }
-    return inputs.isEmpty()
-        ? null
-        : new SegmentRewrite(context, inputs, getWindow(JobKind.REWRITE));
+    if (inputs.isEmpty()) {
+      return null;
+    }
+    growthLimitBytes = computeGrowthLimitBytes(usableBytes, inputs);
+    return new SegmentRewrite(context, inputs, getWindow(JobKind.REWRITE));
   }
 
   private @Nullable CleanerJob startCompaction(JobKind kind) {
@@ -398,7 +443,8 @@ public final class SegmentCleaner {
             requests,
             getWindow(kind),
             kind == JobKind.UNREADABLE_LOG_COMPACTION,
-            new CompactionJob.Owner(this::sumKeyMapBytes, this::enqueueCompaction));
+            new CompactionJob.Owner(
+                this::sumKeyMapBytes, () -> growthLimitBytes / 4, this::enqueueCompaction));
   }
 
   private @Nullable CleanerJob startProducerMerge(long availableBytes) throws IOException {

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One compacted partition, with all sizes and rates at about a hundredth of the defaults. */
 class CompactionScaleTest {
@@ -105,9 +104,6 @@ class CompactionScaleTest {
 
   /** Checkpoints of large batches grow to this size while the disk is slow. */
   @Test
-  @ExpectedToFail(
-      value = "the copy of one segment exceeds the space that compaction leaves",
-      withExceptions = AssertionError.class)
   void keepsReserveWhileSegmentsOfTheFullSizeAreCompacted() {
     keepsReserveWhilePartitionsThatShareSegmentsAreCompacted(SEGMENT_BYTES >> 10, 2560, 40);
   }

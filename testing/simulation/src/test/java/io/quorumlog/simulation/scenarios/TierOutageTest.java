@@ -2,20 +2,20 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchRequestData;
-import javax.management.ObjectName;
-import javax.management.JMException;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.lang.management.ManagementFactory;
 import io.quorumlog.simulation.client.SimulatedClient;
+import java.lang.management.ManagementFactory;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.management.JMException;
+import javax.management.ObjectName;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operations that need the timestamps of remote records, while the object store hangs. */
 class TierOutageTest {
