@@ -75,7 +75,7 @@ class RequestCostTest {
   RequestCostTest() {
     cluster.stopCheckingHistory();
     for (String field :
-        "name topic topics topic_names resource_name subscribed_topic_names key".split(" ")) {
+        List.of("name", "topic", "topics", "topic_names", "resource_name", "subscribed_topic_names", "key")) {
       values.put(field, "a");
     }
     values.putAll(
