@@ -12,7 +12,7 @@ largest possible use is unchanged.
 Borrowing from other pools was not built. Committed offsets cannot be given back, so the lender would lose its share for up to the retention time, and a follower with busier
 clients must hold whatever the leader admitted. A leak of group ids would also fill any larger limit.
 
-Still open: a stored group that keeps growing can use the margin of the others. A follower applies what its leader has admitted, whatever its own use.
+Still open: a stored group that keeps growing can use the margin of the others. One client's leaked ids still keep out the new groups of all others (`GroupMemoryTest.admitsNewGroupOfAnotherClientAfterLeakOfGroupIds`).
 
 **Cost.** None.
 

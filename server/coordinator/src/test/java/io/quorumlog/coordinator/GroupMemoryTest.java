@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The broker's heap leaves 120 kB to groups. */
 class GroupMemoryTest {
@@ -67,6 +68,22 @@ class GroupMemoryTest {
     assertThat(consumer.countPartitions()).isEqualTo(CoordinatorFixture.PARTITION_COUNT);
     assertThat(new GroupClient(fixture, "new").joinGroup())
         .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "all clients share one limit for new groups",
+      withExceptions = AssertionError.class)
+  void admitsNewGroupOfAnotherClientAfterLeakOfGroupIds() {
+    fixture.clientId = "leaking";
+    var _ = fillMemory();
+
+    fixture.clientId = "other";
+
+    assertThat(
+            GroupClient.waitForCommit(
+                new GroupClient(fixture, "new").startCommit(0, 1, "m".repeat(4096))))
+        .isEqualTo(Errors.NONE);
   }
 
   @Test

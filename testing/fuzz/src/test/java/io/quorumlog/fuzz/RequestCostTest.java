@@ -75,7 +75,14 @@ class RequestCostTest {
   RequestCostTest() {
     cluster.stopCheckingHistory();
     for (String field :
-        List.of("name", "topic", "topics", "topic_names", "resource_name", "subscribed_topic_names", "key")) {
+        List.of(
+            "name",
+            "topic",
+            "topics",
+            "topic_names",
+            "resource_name",
+            "subscribed_topic_names",
+            "key")) {
       values.put(field, "a");
     }
     values.putAll(

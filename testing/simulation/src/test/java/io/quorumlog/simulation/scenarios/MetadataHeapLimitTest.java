@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The node with the smallest heap limits the metadata that clients can create. */
 class MetadataHeapLimitTest {
@@ -61,6 +62,24 @@ class MetadataHeapLimitTest {
     scenario.crashAndFence(4);
 
     assertRefusedAtLimit(this::createQuotas);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a registration does not compare the broker's heap with the metadata",
+      withExceptions = AssertionError.class)
+  void keepsEmptyBrokerFencedWhoseHeapCannotHoldMetadata() {
+    for (int index = 0;
+        MetadataFootprint.estimateImage(scenario.cluster.getImage()) < HEAP_BYTES;
+        index++) {
+      createQuotas(index).maybeThrow();
+    }
+    scenario.crashAndFence(5);
+    scenario.getDisk(5).wipe();
+
+    restartWithSmallHeap(scenario.cluster.getBroker(5));
+
+    assertThat(scenario.cluster.isFenced(5)).isTrue();
   }
 
   @Test
