@@ -21,6 +21,8 @@ The supervisor passes its accepted list to each process, kills one that outlasts
 **Rejected.** Making `cluster start` fail as a whole for one disk: a failed disk would then keep the cluster down. Searching all processes for brokers whose supervisor is gone:
 those stop by themselves, and the lock check reports one that does not.
 
+**Limit.** A rollback runs the previous release's command, so one to 0.8.0 still stops at a failed disk: `decommission` that disk's broker first.
+
 **Cost.** A signal to a node with several directories first reads the process table.
 
-**Tests.** `SeveralDisksTest.stopsAndRemovesAllBrokersOfNode` and `restartsBrokerBesideFailedDiskAndRefusedList`.
+**Tests.** `SeveralDisksTest.stopsAndRemovesAllBrokersOfNode` and `restartsBrokerBesideFailedDiskAndRefusedList`; `PreviousReleaseTest.upgradesNodeWithSecondDiskAsWhole`.

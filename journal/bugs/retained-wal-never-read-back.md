@@ -13,6 +13,7 @@ The broker registers with the WAL position from before the restore, so that the 
 **Cost.** One new file after a bad sector, which earlier releases ignore. While a log needs a sector that still fails, each start-up takes 3.1 s more for each such file.
 
 **Limits.** The restore needs a restart. After a skip at start-up, a sole replica also needs `recover` if the controllers have seen its shorter WAL, and that must follow the restart: the elected log reuses the offsets.
+From level 9, `recover` [refuses until then](recover-abandons-skipped-records.md).
 Skipped WAL entries are restored only once all of them are readable. If the process dies between a restore and the write of `incarnations`, the next one registers with the higher position.
 
 **Test.** `ReadOutageTest`: `servesBatchesOfWalSectorThatRecoversAfterAllRetries`, `restoresBatchesThatCheckpointHasSkipped`, `restoresWalSuffixOnlyInUnchangedLogs` and `restoresSkippedDataDespitePowerLossAtAnyOperation`.

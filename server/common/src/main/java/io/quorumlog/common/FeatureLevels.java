@@ -81,6 +81,9 @@ public final class FeatureLevels {
   /** The lowest level whose metadata records a restart for which there is no proof. */
   public static final int RECORDS_PRESUMED_RESTARTS = 7;
 
+  /** The lowest level whose metadata records the brokers whose addresses may be an original's. */
+  public static final int RECORDS_RELOCATED_BROKERS = 9;
+
   /** The lowest level at which the first metadata entry of an epoch has a random id. */
   public static final int RAFT_EPOCH_IDS = 7;
 

@@ -1,6 +1,7 @@
 package io.quorumlog.controllerclient;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.controllerclient.message.PeerObservation;
 import java.util.List;
 
@@ -54,6 +55,8 @@ public interface LocalReplicas {
    * @param isHighWatermarkCurrent whether this replica leads and every committed record is below
    *     {@code highWatermark}
    * @param walPosition a synced position at which the broker's WAL has this log, or 0
+   * @param hasSkippedRecords whether a read error has kept WAL entries out of this log, which a
+   *     restart restores if they are readable and the log has not been elected
    */
   record ReplicaPosition(
       int caughtUpEpoch,
@@ -64,10 +67,11 @@ public interface LocalReplicas {
       boolean damaged,
       boolean hasUnreadableTail,
       boolean isHighWatermarkCurrent,
-      long walPosition) {
+      long walPosition,
+      @Since(value = 9, ignorable = true) boolean hasSkippedRecords) {
     /** The position of a replica that does not lead, and knows of no commit and no deletion. */
     public ReplicaPosition(int caughtUpEpoch, long endOffset, boolean damaged) {
-      this(caughtUpEpoch, caughtUpEpoch, 0, 0, endOffset, damaged, false, false, 0);
+      this(caughtUpEpoch, caughtUpEpoch, 0, 0, endOffset, damaged, false, false, 0, false);
     }
 
     public ReplicaPosition withWalPosition(long syncedWalPosition) {
@@ -80,7 +84,8 @@ public interface LocalReplicas {
           damaged,
           hasUnreadableTail,
           isHighWatermarkCurrent,
-          syncedWalPosition);
+          syncedWalPosition,
+          hasSkippedRecords);
     }
 
     /** Returns the latest leader epoch that the log has caught up in or holds a batch of. */

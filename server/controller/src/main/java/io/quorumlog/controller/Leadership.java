@@ -74,6 +74,7 @@ final class Leadership {
             context.adminOperations(),
             context.deletedNames(),
             recovery,
+            context.liveness(),
             context.config().adminQueueSize(),
             context.runtime().getMemoryBudget());
     pipeline.appendRecords(

@@ -2,6 +2,7 @@ package io.quorumlog.controller;
 
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.controller.leadership.BrokerTransitions;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Records the controllers' addresses, and fences every broker if no controller has kept its
  * address. No registered process can then reach them. If the log is a restored copy, the
  * registrations have the addresses of the original's brokers, which no client of the copy may be
- * told.
+ * told, and at which no command may restart a node.
  */
 record RelocationCheck(ControllerContext context, DecisionPipeline pipeline) {
   private static final Logger LOG = LoggerFactory.getLogger(RelocationCheck.class);
@@ -49,13 +50,17 @@ record RelocationCheck(ControllerContext context, DecisionPipeline pipeline) {
       if (previous != null
           && current != null
           && !previous.clientEndpoints().equals(current.clientEndpoints())) {
-        context.liveness().collectContacts(contacts -> fenceUnlessContacted(contacts.keySet()));
+        boolean hasMoved =
+            !previous.internalEndpoint().host().equals(current.internalEndpoint().host());
+        context
+            .liveness()
+            .collectContacts(contacts -> fenceUnlessContacted(contacts.keySet(), hasMoved));
         return;
       }
     }
   }
 
-  private void fenceUnlessContacted(Set<Integer> contactedIds) {
+  private void fenceUnlessContacted(Set<Integer> contactedIds, boolean hasMoved) {
     if (pipeline.isClosed()) {
       return;
     }
@@ -63,7 +68,11 @@ record RelocationCheck(ControllerContext context, DecisionPipeline pipeline) {
     if (image.getBrokers().stream()
         .noneMatch(
             broker -> broker.state() != State.FENCED && contactedIds.contains(broker.brokerId()))) {
-      pipeline.appendRecords(ChangeCause.FENCING, planFencing(image));
+      List<MetadataRecord> records = new ArrayList<>(planFencing(image));
+      if (hasMoved) {
+        records.addAll(planRelocation(image, contactedIds));
+      }
+      pipeline.appendRecords(ChangeCause.FENCING, records);
     }
   }
 
@@ -75,9 +84,23 @@ record RelocationCheck(ControllerContext context, DecisionPipeline pipeline) {
     List<MetadataRecord> records = new ArrayList<>();
     if (Collections.disjoint(endpoints, image.getControllerEndpoints())) {
       records.addAll(planFencing(image));
+      records.addAll(planRelocation(image, Set.of()));
     }
     records.add(new MetadataRecord.SetControllerEndpoints(endpoints));
     pipeline.appendRecords(ChangeCause.FENCING, records);
+  }
+
+  private static List<MetadataRecord> planRelocation(
+      ClusterImage image, Set<Integer> contactedIds) {
+    List<Integer> brokerIds =
+        image.getBrokers().stream()
+            .map(BrokerRegistration::brokerId)
+            .filter(brokerId -> !contactedIds.contains(brokerId))
+            .toList();
+    return brokerIds.isEmpty()
+            || image.getFeatures().level() < FeatureLevels.RECORDS_RELOCATED_BROKERS
+        ? List.of()
+        : List.of(new MetadataRecord.MarkBrokersRelocated(brokerIds));
   }
 
   private List<MetadataRecord> planFencing(ClusterImage image) {

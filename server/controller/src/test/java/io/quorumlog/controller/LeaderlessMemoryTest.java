@@ -51,7 +51,8 @@ class LeaderlessMemoryTest {
   private void restartBroker(int brokerId) {
     ScriptedBroker broker = cluster.getBroker(brokerId);
     broker.position =
-        new ReplicaPosition(1 << 28, 1 << 28, 1L << 30, 1L << 31, 1L << 31, false, false, false, 0);
+        new ReplicaPosition(
+            1 << 28, 1 << 28, 1L << 30, 1L << 31, 1L << 31, false, false, false, 0, false);
     broker.machine.powerOn();
     broker.startProcess();
     cluster.waitForState(brokerId, State.ACTIVE, 10_000);

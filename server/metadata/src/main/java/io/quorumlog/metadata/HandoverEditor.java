@@ -17,6 +17,7 @@ final class HandoverEditor {
   private final NavigableMap<Integer, DetachedProcess> detachedProcesses;
   private final NavigableSet<Integer> stoppedBrokerIds;
   private final NavigableMap<Integer, Long> presumedRestartOffsets;
+  private final NavigableSet<Integer> relocatedBrokerIds;
 
   HandoverEditor(Handovers previous, long endOffset) {
     this.endOffset = endOffset;
@@ -24,6 +25,7 @@ final class HandoverEditor {
     detachedProcesses = new TreeMap<>(previous.detachedProcessesByBrokerId());
     stoppedBrokerIds = new TreeSet<>(previous.stoppedBrokerIds());
     presumedRestartOffsets = new TreeMap<>(previous.presumedRestartOffsetsByBrokerId());
+    relocatedBrokerIds = new TreeSet<>(previous.relocatedBrokerIds());
   }
 
   void reserveName(MetadataRecord.ReserveTopicName record) {
@@ -44,6 +46,11 @@ final class HandoverEditor {
 
   void markRunning(int brokerId) {
     stoppedBrokerIds.remove(brokerId);
+    relocatedBrokerIds.remove(brokerId);
+  }
+
+  void markRelocated(List<Integer> brokerIds) {
+    relocatedBrokerIds.addAll(brokerIds);
   }
 
   void endDetachedProcess(int brokerId) {
@@ -71,6 +78,7 @@ final class HandoverEditor {
         Collections.unmodifiableNavigableMap(reservations),
         Collections.unmodifiableNavigableMap(detachedProcesses),
         List.copyOf(stoppedBrokerIds),
-        Collections.unmodifiableNavigableMap(presumedRestartOffsets));
+        Collections.unmodifiableNavigableMap(presumedRestartOffsets),
+        List.copyOf(relocatedBrokerIds));
   }
 }

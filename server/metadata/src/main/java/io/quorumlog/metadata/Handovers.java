@@ -20,13 +20,23 @@ import org.jspecify.annotations.Nullable;
  * @param presumedRestartOffsetsByBrokerId the end offset of each broker's last registration that
  *     was taken for a restart without a proof. The earlier process still runs if the later one has
  *     a copy of its disk, and its address.
+ * @param relocatedBrokerIds the brokers that have been neither registered nor unfenced since the
+ *     cluster's addresses changed. In a restored copy, their addresses are those of the original.
  */
 public record Handovers(
     Map<String, Reservation> reservationsByName,
     Map<Integer, DetachedProcess> detachedProcessesByBrokerId,
     List<Integer> stoppedBrokerIds,
-    @Since(7) Map<Integer, Long> presumedRestartOffsetsByBrokerId) {
-  static final Handovers EMPTY = new Handovers(Map.of(), Map.of(), List.of(), Map.of());
+    @Since(7) Map<Integer, Long> presumedRestartOffsetsByBrokerId,
+    @Since(9) List<Integer> relocatedBrokerIds) {
+  static final Handovers EMPTY = new Handovers(Map.of(), Map.of(), List.of(), Map.of(), List.of());
+
+  /**
+   * Returns {@code endpoint} of a broker, or {@link Endpoint#UNKNOWN} if it may be an original's.
+   */
+  public Endpoint hideIfRelocated(int brokerId, Endpoint endpoint) {
+    return relocatedBrokerIds.contains(brokerId) ? Endpoint.UNKNOWN : endpoint;
+  }
 
   /**
    * Brokers of which one must have applied current metadata, or have stopped.

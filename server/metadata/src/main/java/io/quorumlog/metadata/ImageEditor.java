@@ -168,6 +168,8 @@ final class ImageEditor {
       case MetadataRecord.EndDetachedProcess(int brokerId) ->
           editHandovers().endDetachedProcess(brokerId);
       case MetadataRecord.PresumeRestart(int brokerId) -> editHandovers().presumeRestart(brokerId);
+      case MetadataRecord.MarkBrokersRelocated(List<Integer> brokerIds) ->
+          editHandovers().markRelocated(brokerIds);
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
@@ -327,7 +329,9 @@ final class ImageEditor {
   }
 
   private void markRunning(int brokerId) {
-    if (handovers != null || previous.getHandovers().stoppedBrokerIds().contains(brokerId)) {
+    if (handovers != null
+        || previous.getHandovers().stoppedBrokerIds().contains(brokerId)
+        || previous.getHandovers().relocatedBrokerIds().contains(brokerId)) {
       editHandovers().markRunning(brokerId);
     }
   }

@@ -153,6 +153,11 @@ public sealed interface MetadataRecord {
   @Since(7)
   record PresumeRestart(int brokerId) implements MetadataRecord {}
 
+  /** Adds to {@link Handovers#relocatedBrokerIds}. */
+  @WireTag(89)
+  @Since(9)
+  record MarkBrokersRelocated(List<Integer> brokerIds) implements MetadataRecord {}
+
   /** A partition's initial state. */
   record NewPartition(int[] replicas, int leaderId, int isrMask) {}
 

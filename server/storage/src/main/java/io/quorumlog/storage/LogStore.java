@@ -124,6 +124,12 @@ public interface LogStore {
   boolean hasLostSyncedData();
 
   /**
+   * Returns whether start-up has kept WAL entries that it could not read. A later start-up applies
+   * them to the logs that still have their lost tails.
+   */
+  boolean hasSkippedWalEntries();
+
+  /**
    * Declares that every partition assigned to this broker has been opened. Lost WAL entries may
    * have created logs, so from a loss until this call, across restarts, an absent log opens with
    * {@link PartitionLog.Damage#LOST_TAIL}. Does nothing if there was no loss.

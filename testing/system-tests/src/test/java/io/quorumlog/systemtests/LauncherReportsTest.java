@@ -7,6 +7,7 @@ import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.ClusterSecrets;
+import io.quorumlog.launcher.Directories;
 import io.quorumlog.launcher.FreePorts;
 import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.TemporaryCluster;
@@ -25,6 +26,46 @@ import org.junit.jupiter.api.io.TempDir;
 /** What the {@code cluster} commands report is true, and what they refuse changes nothing. */
 class LauncherReportsTest {
   @TempDir private Path parentDirectory;
+
+  @Test
+  void refusesToAskCopyOnSamePortsOrToUndoRestore() throws Exception {
+    var original = new ClusterDirectory(parentDirectory.resolve("original"));
+    var copy = new ClusterDirectory(parentDirectory.resolve("copy"));
+    try {
+      runQuorumlog(
+              "cluster",
+              "start",
+              "--dir",
+              original.path(),
+              "--brokers=1",
+              "--base-port",
+              FreePorts.findBasePort(5))
+          .getSuccessfulOutput();
+      runQuorumlog("cluster", "stop", "--dir", original.path()).getSuccessfulOutput();
+      Commands.runProgram("", List.of("cp", "-aL"), original.path(), copy.path())
+          .getSuccessfulOutput();
+      runQuorumlog("cluster", "start", "--dir", original.path()).getSuccessfulOutput();
+
+      runQuorumlog("cluster", "remove-node", "--dir", copy.path(), 9003)
+          .assertFailsWith("is stopped, but another process listens");
+      runQuorumlog("decommission", "--dir", copy.path(), 1)
+          .assertFailsWith("is stopped, but another process listens");
+
+      runQuorumlog("cluster", "stop", "--dir", original.path()).getSuccessfulOutput();
+      Directories.deleteRecursively(copy.getDataDirectory(9003));
+      Files.move(original.getDataDirectory(9003), copy.getDataDirectory(9003));
+      runQuorumlog("cluster", "start", "--dir", copy.path())
+          .assertFailsWith("controllers [9003] have newer metadata");
+      Directories.deleteRecursively(copy.getDataDirectory(9003));
+      runQuorumlog("cluster", "start", "--dir", copy.path()).getSuccessfulOutput();
+    } finally {
+      for (ClusterDirectory directory : List.of(original, copy)) {
+        if (directory.containsCluster()) {
+          new ClusterProcesses(directory).killNodes(directory.readManifest().nodes());
+        }
+      }
+    }
+  }
 
   @Test
   void stopsRenamedClusterAndReportsProcessThatItCannotStop() throws Exception {

@@ -2,18 +2,25 @@ package io.quorumlog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Release;
 import io.quorumlog.common.wire.MessageLevels;
+import io.quorumlog.launcher.ClusterConfigurator;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.FreePorts;
+import io.quorumlog.launcher.Topology;
+import io.quorumlog.operations.ConnectionOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +95,50 @@ class PreviousReleaseTest {
                   .getSuccessfulOutput())
           .contains("3 of 3 nodes run release")
           .doesNotContain("nodes run release " + Release.NUMBER);
+    } finally {
+      Commands.runQuorumlog("cluster", "stop", "--dir", directory);
+    }
+  }
+
+  @Test
+  void upgradesNodeWithSecondDiskAsWhole(@TempDir Path directory) throws Exception {
+    List<String> previous = List.of(buildPreviousRelease().resolve("bin/quorumlog").toString());
+    var cluster = new ClusterDirectory(directory);
+    int secondId = BrokerIds.deriveBrokerId(3, 1);
+    new ClusterConfigurator(cluster)
+        .createCluster(
+            Topology.createLocal(1, 3).planNodes(FreePorts.findBasePort(14), 3),
+            _ -> true,
+            Map.of());
+    Path configFile = cluster.getConfigFile(3);
+    Files.writeString(
+        configFile,
+        Files.readString(configFile)
+            .replaceFirst("(?m)^log.dirs=.*$", "log.dirs=data,disk\nlog.dirs.port.step=7"));
+    try (Admin admin = ConnectionOptions.connectTo(cluster.readManifest().bootstrapServers())) {
+      Commands.runProgram("", previous, "cluster", "start", "--dir", directory)
+          .getSuccessfulOutput();
+      Clients.waitUntil(
+          "4 brokers are active", () -> admin.describeCluster().nodes().get().size() == 4);
+      admin.createTopics(List.of(new NewTopic("single", Map.of(0, List.of(secondId))))).all().get();
+
+      Commands.runQuorumlog("upgrade", "--dir", directory, "--dry-run", 3)
+          .assertFailsWith("nodes [2000000301] cannot stop without an outage");
+
+      admin.deleteTopics(List.of("single")).all().get();
+      Files.move(cluster.getDataDirectory(secondId), directory.resolve("unmounted"));
+      ProcessHandle.of(cluster.readManifest().getNode(3).pid())
+          .orElseThrow()
+          .children()
+          .filter(child -> child.info().commandLine().orElse("").contains("--directory-index=1"))
+          .forEach(ProcessHandle::destroyForcibly);
+      Clients.waitUntil(
+          "3 brokers are active", () -> admin.describeCluster().nodes().get().size() == 3);
+
+      assertThat(
+              Commands.runQuorumlog("upgrade", "--rollback", "--dir", directory, 3)
+                  .getSuccessfulOutput())
+          .containsOnlyOnce("Restarting");
     } finally {
       Commands.runQuorumlog("cluster", "stop", "--dir", directory);
     }

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.quorumlog.launcher.Directories;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.launcher.Topology;
+import io.quorumlog.operations.ConnectionOptions;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -117,6 +121,46 @@ class RecoverCommandTest {
           .getSuccessfulOutput();
 
       assertThat(admin.createTopics(topics).numPartitions("single").get()).isOne();
+    }
+  }
+
+  /** A relay to broker 1 stands for a broker 3 that only clients reach. */
+  @Test
+  void refusesConfirmationOfBrokerThatAnswersClients() throws Exception {
+    cluster.killNode(3);
+    String server = cluster.getNode(1).getEndpoint().toString();
+    try (Admin admin = ConnectionOptions.connectTo(server)) {
+      Clients.waitUntil(
+          "broker 3 is fenced", () -> admin.describeCluster().nodes().get().size() == 2);
+    }
+    try (var listener =
+        new ServerSocket(cluster.getNode(3).port(), 0, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(() -> relayConnections(listener, cluster.getNode(1).port()));
+
+      Commands.runQuorumlog("confirm-stopped", "--bootstrap-server", server, 3)
+          .assertFailsWith("broker 3 is not stopped: it answers clients");
+    }
+  }
+
+  private static void relayConnections(ServerSocket listener, int targetPort) {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        var target = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+        Thread.startVirtualThread(() -> copyBytes(client, target));
+        Thread.startVirtualThread(() -> copyBytes(target, client));
+      }
+    } catch (IOException _) {
+      // The test has closed the listener.
+    }
+  }
+
+  private static void copyBytes(Socket source, Socket target) {
+    try (source;
+        target) {
+      source.getInputStream().transferTo(target.getOutputStream());
+    } catch (IOException _) {
+      // The other direction has closed both sockets.
     }
   }
 

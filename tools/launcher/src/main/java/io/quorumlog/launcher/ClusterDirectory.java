@@ -10,6 +10,8 @@ import io.quorumlog.monitoring.NodeMonitor;
 import io.quorumlog.node.NodeRole;
 import io.quorumlog.node.config.DirectorySettings;
 import io.quorumlog.node.config.PropertiesReader;
+import io.quorumlog.raft.observer.ClusterIdPin;
+import io.quorumlog.runtime.system.ReadOnlyDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -21,9 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,6 +141,25 @@ public record ClusterDirectory(Path path) {
     // The file is empty while a starting node writes it.
     String url = Files.exists(file) ? Files.readString(file) : "";
     return url.isEmpty() ? null : url;
+  }
+
+  /**
+   * Returns the cluster id, as clients see it, of the first broker that has stored one, or null.
+   */
+  public @Nullable String findClusterId() {
+    for (NodeEntry node : readManifest().listNodes(NodeRole.BROKER)) {
+      for (Path dataDirectory : listDataDirectories(node.id()).values()) {
+        try {
+          UUID id = ClusterIdPin.readClusterId(new ReadOnlyDisk(dataDirectory));
+          if (id != null) {
+            return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits()).toString();
+          }
+        } catch (IOException _) {
+          // The disk has failed, and another one has the same id.
+        }
+      }
+    }
+    return null;
   }
 
   /** Excludes other launcher processes from this directory until the result is closed. */

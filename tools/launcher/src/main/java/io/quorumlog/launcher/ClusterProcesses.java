@@ -117,6 +117,9 @@ public final class ClusterProcesses {
    */
   public void startCluster(Duration timeout) throws IOException, InterruptedException {
     checkPortsUnused();
+    if (directory.readManifest().nodes().stream().noneMatch(this::isRunning)) {
+      PartialRestoreCheck.checkControllers(directory);
+    }
     List<NodeEntry> spawned = spawnNodes(directory.readManifest().nodes());
     List<NodeEntry> failedBrokers;
     try {
@@ -143,6 +146,24 @@ public final class ClusterProcesses {
           throw new StartupException(
               "%s of %s %d is in use by another process: stop that, or create the cluster with another --base-port"
                   .formatted(member.getEndpoint(), member.role(), member.id()));
+        }
+      }
+    }
+  }
+
+  /**
+   * Fails if the ports of a stopped node accept connections. A command would then ask or change
+   * another cluster, such as a copy of this one, which has the same ids.
+   */
+  public void checkPortsOwned() {
+    for (NodeEntry node : directory.readManifest().nodes()) {
+      for (NodeEntry member :
+          isRunning(node) ? List.<NodeEntry>of() : directory.listMembers(node)) {
+        // A node that was started by other means locks its directory before it listens.
+        if (NodeProbe.acceptsConnections(member) && !isLocked(Path.of(member.dataDir()))) {
+          throw new StartupException(
+              "%s %d of %s is stopped, but another process listens at its address %s, which may belong to another cluster: check --dir"
+                  .formatted(member.role(), member.id(), directory.path(), member.getEndpoint()));
         }
       }
     }
@@ -248,27 +269,29 @@ public final class ClusterProcesses {
 
   /** The manifest does not know a process that was started by other means. */
   private void checkUnlocked(NodeEntry node) {
-    try {
-      Path dataDirectory = findLockedDirectory(node);
-      if (dataDirectory != null) {
-        throw new StartupException(
-            "node %d is not stopped: %s is locked by a process that the launcher did not start"
-                .formatted(node.id(), dataDirectory));
-      }
-    } catch (IOException e) {
+    Path dataDirectory = findLockedDirectory(node);
+    if (dataDirectory != null) {
       throw new StartupException(
-          "cannot check that node %d is stopped: %s".formatted(node.id(), e), e);
+          "node %d is not stopped: %s is locked by a process that the launcher did not start"
+              .formatted(node.id(), dataDirectory));
     }
   }
 
-  private @Nullable Path findLockedDirectory(NodeEntry node) throws IOException {
-    for (Path dataDirectory : directory.listDataDirectories(node.id()).values()) {
+  private @Nullable Path findLockedDirectory(NodeEntry node) {
+    return directory.listDataDirectories(node.id()).values().stream()
+        .filter(ClusterProcesses::isLocked)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean isLocked(Path dataDirectory) {
+    try {
       // No process can lock a failed disk's directory.
-      if (Files.isDirectory(dataDirectory) && DataDirectoryLock.isLocked(dataDirectory)) {
-        return dataDirectory;
-      }
+      return Files.isDirectory(dataDirectory) && DataDirectoryLock.isLocked(dataDirectory);
+    } catch (IOException e) {
+      throw new StartupException(
+          "cannot check whether a process uses %s: %s".formatted(dataDirectory, e), e);
     }
-    return null;
   }
 
   private static boolean isDenseHost(ClusterManifest manifest) {

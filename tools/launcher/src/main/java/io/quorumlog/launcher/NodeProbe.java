@@ -80,7 +80,7 @@ public final class NodeProbe {
         && dataDirectory.getUsableSpace() < MIN_USABLE_DISK_BYTES;
   }
 
-  private static boolean acceptsConnections(NodeEntry node) {
+  static boolean acceptsConnections(NodeEntry node) {
     try (BrokerConnection connection = new BrokerConnection(node.getEndpoint(), TIMEOUT)) {
       connection.connect();
       return true;

@@ -1,6 +1,7 @@
 package io.quorumlog.operations;
 
 import io.quorumlog.common.BrokerIds;
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.protocol.admin.ProcessInventory;
 import java.io.IOException;
@@ -27,15 +28,27 @@ final class CommandRestarter implements RollingRestart.Restarter {
 
   @Override
   public void restartNodes(Set<Integer> nodeIds) throws IOException, InterruptedException {
-    if (!nodesById.keySet().containsAll(nodeIds)) {
+    if (!nodeIds.stream().map(nodesById::get).allMatch(node -> node != null && hasHost(node))) {
       nodesById.putAll(OperationsClient.readInventory(admin).nodesById());
     }
-    Map<Integer, Process> processesByNodeId = new TreeMap<>();
+    Map<Integer, ProcessInventory.Node> targetsByNodeId = new TreeMap<>();
     for (int nodeId : new TreeSet<>(nodeIds)) {
       ProcessInventory.Node node = nodesById.get(nodeId);
-      if (node != null && !processesByNodeId.containsKey(BrokerIds.getNodeId(nodeId))) {
-        processesByNodeId.put(BrokerIds.getNodeId(nodeId), startCommand(node));
+      if (node != null) {
+        targetsByNodeId.merge(
+            BrokerIds.getNodeId(nodeId), node, (first, other) -> hasHost(first) ? first : other);
       }
+    }
+    for (ProcessInventory.Node node : targetsByNodeId.values()) {
+      if (!hasHost(node)) {
+        throw new StartupException(
+            "broker %d has not run since the cluster's addresses changed, so its host is unknown: start it on its machine"
+                .formatted(node.nodeId()));
+      }
+    }
+    Map<Integer, Process> processesByNodeId = new TreeMap<>();
+    for (var target : targetsByNodeId.entrySet()) {
+      processesByNodeId.put(target.getKey(), startCommand(target.getValue()));
     }
     // No command may still run when the operator repeats or reverts the step.
     for (Process process : processesByNodeId.values()) {
@@ -49,6 +62,10 @@ final class CommandRestarter implements RollingRestart.Restarter {
                     .formatted(process.exitValue(), nodeId));
           }
         });
+  }
+
+  private static boolean hasHost(ProcessInventory.Node node) {
+    return !node.host().equals(Endpoint.UNKNOWN.host());
   }
 
   private Process startCommand(ProcessInventory.Node node) throws IOException {

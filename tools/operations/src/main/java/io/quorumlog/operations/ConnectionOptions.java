@@ -4,6 +4,7 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.node.config.PropertiesReader;
 import io.quorumlog.protocol.admin.AdminRequest;
 import java.nio.file.Path;
@@ -57,6 +58,12 @@ public final class ConnectionOptions {
   /** Returns a client to which a broker has responded. */
   public Admin createAdmin() throws InterruptedException {
     Map<String, Object> properties = readProperties();
+    if (!properties.containsKey(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG)) {
+      new ClusterProcesses(getDirectory()).checkPortsOwned();
+      properties.put(
+          AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG,
+          getDirectory().readManifest().bootstrapServers());
+    }
     Admin admin = createClient(properties);
     try {
       BootstrapCheck.checkServers(
@@ -75,8 +82,10 @@ public final class ConnectionOptions {
   public Admin createAdminOfDirectory() throws InterruptedException {
     ClusterDirectory directory = getDirectory();
     Set<Endpoint> configuredVoters = directory.readVoterEndpoints();
+    new ClusterProcesses(directory).checkPortsOwned();
     Admin admin = createAdmin();
     try {
+      checkClusterId(directory, admin);
       if (StopCheck.readQuorum(admin).nodes().values().stream()
           .flatMap(node -> node.endpoints().stream())
           .filter(endpoint -> endpoint.listener().equals(NodeSettings.CONTROLLER_LISTENER))
@@ -90,6 +99,26 @@ public final class ConnectionOptions {
     } catch (StartupException e) {
       admin.close(Duration.ZERO);
       throw e;
+    }
+  }
+
+  /** Returns a client with the same credentials, to which {@code server} has responded. */
+  Admin createAdminAt(Endpoint server) throws InterruptedException {
+    ConnectionOptions options = forServers(server.toString());
+    options.commandConfigFile = commandConfigFile;
+    return options.createAdmin();
+  }
+
+  /** Another cluster may have taken over the addresses of the nodes on other machines. */
+  private static void checkClusterId(ClusterDirectory directory, Admin admin)
+      throws InterruptedException {
+    String storedId = directory.findClusterId();
+    String clusterId =
+        AdminCalls.getResult("describe the cluster", admin.describeCluster().clusterId());
+    if (storedId != null && !storedId.equals(clusterId)) {
+      throw new StartupException(
+          "the nodes of %s belong to another cluster than the bootstrap servers: their cluster ids are %s and %s"
+              .formatted(directory.path(), storedId, clusterId));
     }
   }
 
@@ -107,9 +136,6 @@ public final class ConnectionOptions {
     if (bootstrapServers != null) {
       properties.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
     }
-    properties.computeIfAbsent(
-        AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG,
-        _ -> getDirectory().readManifest().bootstrapServers());
     return properties;
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.protocol.Access;
@@ -61,13 +62,17 @@ final class DescribeClusterHandler {
       if (!broker.hasListener(cluster.listenerName())) {
         continue;
       }
+      Endpoint endpoint =
+          view.getImage()
+              .getHandovers()
+              .hideIfRelocated(broker.brokerId(), broker.getClientEndpoint(cluster.listenerName()));
       response
           .brokers()
           .add(
               new DescribeClusterBroker()
                   .setBrokerId(broker.brokerId())
-                  .setHost(broker.getClientEndpoint(cluster.listenerName()).host())
-                  .setPort(broker.getClientEndpoint(cluster.listenerName()).port())
+                  .setHost(endpoint.host())
+                  .setPort(endpoint.port())
                   .setRack(broker.rack().isEmpty() ? null : broker.rack())
                   .setIsFenced(broker.state() == BrokerRegistration.State.FENCED));
     }

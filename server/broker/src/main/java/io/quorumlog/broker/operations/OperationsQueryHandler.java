@@ -191,7 +191,13 @@ public final class OperationsQueryHandler {
       controllers.forEach(voter -> endpointsByNodeId.put(voter.nodeId(), voter.endpoint()));
       view.getImage().getBrokers().stream()
           .filter(isSelected)
-          .forEach(broker -> endpointsByNodeId.put(broker.brokerId(), broker.internalEndpoint()));
+          .forEach(
+              broker ->
+                  endpointsByNodeId.put(
+                      broker.brokerId(),
+                      view.getImage()
+                          .getHandovers()
+                          .hideIfRelocated(broker.brokerId(), broker.internalEndpoint())));
       HealthProbe.probeNodes(
           loop,
           endpointsByNodeId,

@@ -36,7 +36,10 @@ final class ProcessInventories {
           new ProcessInventory.Node(
               broker.brokerId(),
               /* isController= */ false,
-              broker.internalEndpoint().host(),
+              image
+                  .getHandovers()
+                  .hideIfRelocated(broker.brokerId(), broker.internalEndpoint())
+                  .host(),
               report != null && StopRule.isFromActiveProcess(report, broker),
               report == null ? null : report.process()));
     }

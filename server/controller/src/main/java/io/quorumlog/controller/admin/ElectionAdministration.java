@@ -136,7 +136,11 @@ final class ElectionAdministration {
     Map<Integer, ReplicaPosition> positionsByBrokerId = new LinkedHashMap<>();
     for (int brokerId : state.replicas()) {
       ReplicaPosition position = answers.findPosition(partitionId, brokerId);
-      if (position != null) {
+      if (position != null && position.hasSkippedRecords()) {
+        throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(
+            "Broker %d has records that a read error has kept out of its log, and that this election would give up: restart it once its disk is readable, or delete its files records/skipped-* and restart it."
+                .formatted(brokerId));
+      } else if (position != null) {
         positionsByBrokerId.put(brokerId, position);
       } else if (image.getBroker(brokerId) != null) {
         throw Errors.ELIGIBLE_LEADERS_NOT_AVAILABLE.exception(

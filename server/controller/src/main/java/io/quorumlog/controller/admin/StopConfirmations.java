@@ -2,23 +2,33 @@ package io.quorumlog.controller.admin;
 
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.controller.leadership.HandoverRule;
+import io.quorumlog.controller.liveness.BrokerContact;
+import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.Handovers;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminRequest.BrokerConfiguration;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
+import io.quorumlog.protocol.admin.AdminRequest.ConfigureResources;
+import io.quorumlog.protocol.admin.AdminResponse;
+import io.quorumlog.protocol.admin.TopicResult;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Validates an operator's statement that brokers are stopped, which {@link HandoverRule} trusts.
  */
-final class StopConfirmations {
+public final class StopConfirmations {
   private static final Logger LOG = LoggerFactory.getLogger(StopConfirmations.class);
   private static final String KEY = BrokerConfigs.CONFIRM_STOPPED.key();
 
@@ -26,6 +36,73 @@ final class StopConfirmations {
 
   static boolean isConfirmation(BrokerConfiguration request) {
     return request.changes().stream().anyMatch(change -> change.key().equals(KEY));
+  }
+
+  /** Returns whether the decision on {@code request} needs {@link #findRefusal} first. */
+  public static boolean containsConfirmation(AdminRequest request) {
+    return !listConfirmations(request).isEmpty();
+  }
+
+  /**
+   * Returns the response to {@code request} if it names a fenced broker that a controller or an
+   * active broker still hears, and otherwise null.
+   */
+  public static @Nullable AdminResponse findRefusal(
+      ClusterImage image, AdminRequest request, Map<Integer, BrokerContact> contacts) {
+    try {
+      listConfirmations(request).stream()
+          .flatMap(confirmation -> parseBrokerIds(confirmation).stream())
+          .filter(brokerId -> !isUnfenced(image, brokerId))
+          .forEach(brokerId -> checkSilent(image, brokerId, contacts));
+      return null;
+    } catch (ApiException e) {
+      return new AdminResponse(
+          Collections.nCopies(
+              ((ConfigureResources) request).resources().size(),
+              TopicResult.createFailure(Errors.forException(e), String.valueOf(e.getMessage()))),
+          /* throttleMillis= */ 0);
+    }
+  }
+
+  private static List<BrokerConfiguration> listConfirmations(AdminRequest request) {
+    return request instanceof ConfigureResources configuration
+        ? configuration.resources().stream()
+            .filter(BrokerConfiguration.class::isInstance)
+            .map(BrokerConfiguration.class::cast)
+            .filter(StopConfirmations::isConfirmation)
+            .toList()
+        : List.of();
+  }
+
+  private static void checkSilent(
+      ClusterImage image, int brokerId, Map<Integer, BrokerContact> contacts) {
+    contacts.forEach(
+        (senderId, contact) -> {
+          if (contact.isAlive() && senderId == brokerId) {
+            throw createRunningRefusal(brokerId, "a controller");
+          }
+          // The observations of a stalled or fenced broker may be old.
+          if (contact.isHealthy()
+              && isUnfenced(image, senderId)
+              && contact.heartbeat().peers().stream()
+                  .anyMatch(
+                      peer ->
+                          peer.brokerId() == brokerId
+                              && peer.observation().status() == Observation.Status.ALIVE)) {
+            throw createRunningRefusal(brokerId, "broker " + senderId);
+          }
+        });
+  }
+
+  private static ApiException createRunningRefusal(int brokerId, String listener) {
+    return Errors.INVALID_REQUEST.exception(
+        "Broker %d is not stopped: %s still hears it. Stop it, or wait until it is active."
+            .formatted(brokerId, listener));
+  }
+
+  private static boolean isUnfenced(ClusterImage image, int brokerId) {
+    BrokerRegistration broker = image.getBroker(brokerId);
+    return broker != null && broker.state() != BrokerRegistration.State.FENCED;
   }
 
   static List<MetadataRecord> planConfirmation(ClusterImage image, BrokerConfiguration request) {

@@ -19,7 +19,7 @@ public record ProcessInventory(int featureLevel, NavigableMap<Integer, Node> nod
   /**
    * One node.
    *
-   * @param host that of its internal endpoint
+   * @param host that of its internal endpoint, or of {@code Endpoint.UNKNOWN}
    * @param isActive whether {@code process} is a caught-up voter or an unfenced broker
    * @param process null if the node has not answered
    */

@@ -264,7 +264,7 @@ public final class ReplicaManager implements Replicas {
   public ReplicaPosition describeReplica(PartitionId partitionId) {
     if (lifecycle.hasOrphanedLog(partitionId)) {
       return new ReplicaPosition(
-          PartitionLog.NO_EPOCH, PartitionLog.NO_EPOCH, 0, 0, 0, false, false, false, 0);
+          PartitionLog.NO_EPOCH, PartitionLog.NO_EPOCH, 0, 0, 0, false, false, false, 0, false);
     }
     PartitionLog log = environment.store().openLog(partitionId);
     PartitionReplica replica = replicas.get(partitionId);
@@ -277,7 +277,8 @@ public final class ReplicaManager implements Replicas {
         log.hasLostTail() || log.hasUnreadableRange() || log.needsSnapshot(),
         replica != null && replica.hasUnreadableTail(),
         replica != null && replica.isHighWatermarkCurrent(),
-        /* walPosition= */ 0);
+        /* walPosition= */ 0,
+        log.hasLostTail() && environment.store().hasSkippedWalEntries());
   }
 
   @Override

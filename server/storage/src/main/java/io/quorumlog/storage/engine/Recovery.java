@@ -67,7 +67,8 @@ final class Recovery {
       OpenSegments openSegments,
       long recoveredPosition,
       Set<String> badSectorFileNames,
-      int maxFileNumber) {}
+      int maxFileNumber,
+      boolean hasSkippedWalEntries) {}
 
   private final NodeRuntime runtime;
   private final Disk disk;
@@ -178,7 +179,8 @@ final class Recovery {
         new OpenSegments(disk, settings, firstOpenNumber),
         Math.min(maxRecoveredPosition, end.position()),
         badSectorFileNames,
-        FileNames.findMaxFileNumber(disk));
+        FileNames.findMaxFileNumber(disk),
+        SkippedData.readFiles(disk).values().stream().anyMatch(SkippedData::hasRestorableSuffix));
   }
 
   /** An unreadable {@link SkippedData} file may name any file that a checkpoint has read. */

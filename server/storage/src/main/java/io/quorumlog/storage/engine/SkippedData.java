@@ -161,6 +161,10 @@ record SkippedData(
     getFile(number).write(disk, this, featureLevel);
   }
 
+  boolean hasRestorableSuffix() {
+    return walSuffix != null && !walSuffix.generations().isEmpty();
+  }
+
   boolean isEmpty() {
     return batches.isEmpty() && walSuffix == null;
   }

@@ -70,6 +70,7 @@ public final class WalLogStore implements LogStore {
   private final long checkpointIntervalMillis;
   private final int maxBlockBytes;
   private final boolean hasLostSyncedData;
+  private final boolean hasSkippedWalEntries;
   private final long recoveredPosition;
   private final NavigableMap<PartitionId, WalPartitionLog> logs = new TreeMap<>();
   private final ArrayDeque<WalPartitionLog> pendingHighWatermarks = new ArrayDeque<>();
@@ -157,6 +158,7 @@ public final class WalLogStore implements LogStore {
     this.featureLevel = recovered.state().featureLevel;
     enableBypassIfSupported();
     this.recoveredPosition = recovered.recoveredPosition();
+    this.hasSkippedWalEntries = recovered.hasSkippedWalEntries();
     this.hasLostSyncedData =
         hasUnacknowledgedLoss
             || logs.values().stream().anyMatch(log -> log.getDamage() != PartitionLog.Damage.NONE);
@@ -344,6 +346,11 @@ public final class WalLogStore implements LogStore {
   @Override
   public boolean hasLostSyncedData() {
     return hasLostSyncedData;
+  }
+
+  @Override
+  public boolean hasSkippedWalEntries() {
+    return hasSkippedWalEntries;
   }
 
   @Override

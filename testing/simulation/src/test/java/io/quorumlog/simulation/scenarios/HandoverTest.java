@@ -127,6 +127,31 @@ class HandoverTest {
   }
 
   @Test
+  void refusesConfirmationWhileControllerHearsFencedBroker() {
+    scenario.getDisk(1).setStalled(true);
+    scenario.startProduce(1, "stalled");
+    scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
+
+    assertThat(confirmStopped(1)).isEqualTo(Errors.INVALID_REQUEST);
+
+    scenario.getMachine(1).crash();
+    scenario.runForMillis(2000);
+    assertThat(confirmStopped(1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesConfirmationWhilePeerHearsFencedBroker() {
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
+    scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
+    scenario.network.heal();
+    scenario.network.partition(List.of(scenario.getMachine(1)), scenario.getControllerMachines());
+    scenario.runForMillis(10_000);
+    assertThat(scenario.cluster.isFenced(1)).isTrue();
+
+    assertThat(confirmStopped(1)).isEqualTo(Errors.INVALID_REQUEST);
+  }
+
+  @Test
   void electsCopyOfSoleReplicaOnlyAfterConfirmation() {
     TopicPartition partition = scenario.cluster.createPartition("sole", List.of(1));
     startCopyOfIsolatedBroker1();

@@ -3,10 +3,21 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.broker.BrokerNode;
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.protocol.admin.OperationsQuery;
+import io.quorumlog.protocol.admin.ProcessInventory;
 import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.SimulatedClient;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.junit.jupiter.api.Test;
 
 /** A backup has its brokers unfenced, at the addresses of the original cluster. */
@@ -16,6 +27,52 @@ class RestoredCopyTest {
 
   @Test
   void listsNoBrokerOfTheOriginal() {
+    moveControllers();
+
+    assertFirstBrokerListsOnlyItself();
+  }
+
+  /** A command passes that host to the operator's restart command. */
+  @Test
+  void reportsNoHostOfTheOriginalToCommands() {
+    moveControllers();
+    controllers.forEach(scenario::startNode);
+    scenario.startBrokers(1);
+    new RecoveryScenario(scenario).waitUntilServingClients(1);
+
+    assertThat(readHost(1)).isEqualTo("broker-1");
+    assertThat(readHost(2)).isEqualTo(Endpoint.UNKNOWN.host());
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    scenario.crashAndFence(2);
+    assertThat(readHost(2)).isEqualTo("broker-2");
+  }
+
+  private String readHost(int brokerId) {
+    var query = new OperationsQuery(OperationsQuery.Kind.PROCESS_INVENTORY, new TreeSet<>());
+    var request = new DescribeConfigsRequestData();
+    request
+        .resources()
+        .add(
+            new DescribeConfigsRequestData.DescribeConfigsResource()
+                .setResourceType(OperationsQuery.RESOURCE_TYPE.id())
+                .setResourceName(query.formatName()));
+    SimulatedClient client = scenario.cluster.createClient(Duration.ofSeconds(10));
+    Outcome<DescribeConfigsResponseData> outcome =
+        scenario.callClient(
+            callback ->
+                client.sendRequest(1, request, 4, DescribeConfigsResponseData.class, callback));
+    Map<String, String> entries = new TreeMap<>();
+    outcome
+        .getResult()
+        .results()
+        .getFirst()
+        .configs()
+        .forEach(entry -> entries.put(entry.name(), entry.value()));
+    return ProcessInventory.parseEntries(entries).nodesById().get(brokerId).host();
+  }
+
+  private void moveControllers() {
     scenario.produceValues("before");
     scenario.cluster.getNodes().forEach(node -> node.getMachine().crash());
     String voters =
@@ -26,8 +83,6 @@ class RestoredCopyTest {
         .cluster
         .getNodes()
         .forEach(node -> node.setSetting("controller.quorum.voters", voters));
-
-    assertFirstBrokerListsOnlyItself();
   }
 
   /** The controllers' addresses may be loopback ones, or names that each site resolves itself. */

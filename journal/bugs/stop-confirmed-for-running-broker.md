@@ -1,0 +1,14 @@
+# `confirm-stopped` was accepted for a broker that visibly ran
+
+**Found by** a model-run review. A mistaken statement lets a cut-off leader acknowledge writes that are lost, and only an unfenced broker was refused.
+
+**Fix.** The controller refuses while it or a standby receives the broker's heartbeats, or an active broker's link to it is alive. The command first asks the broker's client address,
+because the harmful case is a broker that no node reaches but clients do.
+
+**First attempt.** Judging by the latest heartbeats refused a right statement: a peer had reported the link just before both lost power. A refusal now needs a heartbeat that arrives in the second after the request.
+
+**Cost.** Administrative requests wait for that second if the first look would refuse. The command takes up to 10 s longer for a broker that accepts connections and does not answer.
+
+**Limit.** Nobody hears a suspended process, or one that only other clients reach, and the earlier process of an active broker is not probed.
+
+**Tests.** `HandoverTest.refusesConfirmationWhileControllerHearsFencedBroker` and `refusesConfirmationWhilePeerHearsFencedBroker`; `RecoverCommandTest.refusesConfirmationOfBrokerThatAnswersClients`.
