@@ -26,5 +26,5 @@ drops the records that the other history has acknowledged.
 
 **Cost.** `build` holds one image for each history. If the lost metadata had shortened a retention, the longer one returns, with a warning. Users, ACLs and quotas still come from the base.
 
-**Tests.** `DivergedMetadataTest`: all 9 cases failed before. `MetadataLossSeedsTest` draws moves, added brokers, second disks, deletions and setting changes, and then
+**Tests.** `DivergedMetadataTest`: its 9 cases of lost metadata failed before. `MetadataLossSeedsTest` draws moves, added brokers, second disks, deletions and setting changes, and then
 absent brokers, a start order and a failed disk: 11 of its 24 seeds failed before, and 300 seeds pass.

@@ -118,7 +118,7 @@ public final class RecoverMetadataCommand {
   @Command(
       name = "install",
       description =
-          "Step 3, for each stopped controller, and each broker that had no inventory: replaces its metadata log, and keeps a copy of the old one.")
+          "Step 3, for each stopped controller, and each broker that had no inventory or was restored: replaces its metadata log, and keeps a copy of the old one.")
   void installImage(
       @Parameters(paramLabel = "IMAGE", description = "The file metadata.image.") Path imagePath,
       @Parameters(paramLabel = "DATA_DIR", description = "The node's log.dirs, which may be empty.")

@@ -3,6 +3,11 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.TopicConfig;
+import io.quorumlog.recovery.RecoveredImage;
+import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.MetadataRecoveryProcedure;
 import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
@@ -159,6 +164,48 @@ class DivergedMetadataTest {
     scenario.startStoppedNodes();
     scenario.waitUntilConverged();
     assertThat(recovery.readStartOffset().getResult()).isEqualTo(1);
+  }
+
+  /** Follows "Restore in place" in docs/backup.md. */
+  @Test
+  void haltsControllerThatRestoreHasLeftOut() throws IOException {
+    scenario.produceValues("first");
+    scenario.runForMillis(2000);
+    scenario.cluster.stopCheckingHistory();
+    List<ClusterNode> nodes = scenario.cluster.getNodes();
+    nodes.forEach(node -> node.getMachine().crash());
+    List<SimulatedDisk.Snapshot> backups =
+        nodes.stream().map(node -> node.getMachine().getDisk().takeSnapshot()).toList();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    assertSucceeds(
+        scenario.<String>callClient(
+            callback -> new AdminRequests(scenario.client, 4).deleteTopic("orders", callback)));
+    scenario.runForMillis(2000);
+    nodes.forEach(node -> node.getMachine().crash());
+    SimulatedMachine newer = nodes.getFirst().getMachine();
+    SimulatedDisk.Snapshot newerDisk = newer.getDisk().takeSnapshot();
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getMachine().getDisk().restoreSnapshot(backups.get(index));
+    }
+    RecoveredImage image =
+        MetadataRecoveryProcedure.recoverMetadata(
+            scenario.cluster, nodes.subList(1, nodes.size()), Set.of(), _ -> {});
+    for (ClusterNode broker : scenario.cluster.getBrokers()) {
+      image.installImage(broker.getMachine().getDisk().openRoot());
+    }
+    newer.getDisk().restoreSnapshot(newerDisk);
+    scenario.simulator.allowHalts(halt -> halt.machine().equals(newer));
+
+    scenario.startStoppedNodes();
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.simulator.getHalts().getFirst().cause())
+        .hasMessageContaining("the controllers have lost committed metadata");
+    newer.getDisk().wipe();
+    scenario.cluster.resetImage();
+    scenario.startStoppedNodes();
+    scenario.assertReplicasHold("first");
   }
 
   private MetadataLoss moveAfterBackup(Integer... targetIds) {
