@@ -15,6 +15,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** Apache Kafka's command-line tools, unchanged. */
@@ -91,7 +92,7 @@ class KafkaToolsTest extends SharedClusterTest {
   }
 
   @Test
-  void describesProducersAndAbortsTransactionInOnePartition() throws Exception {
+  void describesProducersAndAbortsLiveTransactionOnlyThroughItsCoordinator() throws Exception {
     Clients.createTopic(cluster, "blocked", 1);
     var partition = new TopicPartition("blocked", 0);
     try (var producer = Clients.createProducer(cluster, Map.of("transactional.id", "stuck"));
@@ -112,7 +113,15 @@ class KafkaToolsTest extends SharedClusterTest {
             .matches(state -> state.currentTransactionStartOffset().equals(OptionalLong.of(0)));
       }
       runTool("TransactionsCommand", "find-hanging --broker-id 1");
-      runTool("TransactionsCommand", "abort --topic blocked --partition 0 --start-offset 0");
+      assertThatThrownBy(
+              () ->
+                  runTool(
+                      "TransactionsCommand",
+                      "abort --topic blocked --partition 0 --start-offset 0"))
+          .hasMessageContaining(Errors.CONCURRENT_TRANSACTIONS.message());
+      assertThat(runTool("TransactionsCommand", "describe-producers --topic blocked --partition 0"))
+          .doesNotContain("None");
+      runTool("TransactionsCommand", "forceTerminateTransaction --transactionalId stuck");
 
       assertThat(runTool("TransactionsCommand", "describe-producers --topic blocked --partition 0"))
           .containsPattern("\\d+\\s+None");
@@ -124,7 +133,6 @@ class KafkaToolsTest extends SharedClusterTest {
                   .get()
                   .offset())
           .isEqualTo(2);
-      producer.abortTransaction();
     }
   }
 
