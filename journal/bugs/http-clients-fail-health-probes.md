@@ -15,6 +15,8 @@
 **Fix.** One event loop reads handshakes and requests without blocking, and resolves nothing. A connection beyond the limit replaces the least recently used one of the host with the most.
 Health paths have their own threads, and their responses fit one write, so no client can hold those. `DelegatingSslContext`, which only served the JDK's server, is gone.
 
+A later test found that the first version answered neither a client that half-closes, such as `nc`, nor bare line feeds or more than four pipelined requests. It now does.
+
 **Cost.** One more jar and one thread. A client may take 30 s instead of 5 for its request.
 
 **Test.** `HttpEndpointsTest.answersProbeBesideAnyNumberOfOtherClients`. The DNS case has no test in the suite, which cannot replace the resolver.

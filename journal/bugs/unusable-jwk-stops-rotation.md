@@ -7,7 +7,8 @@ Siblings: one failed fetch kept a removed key for another hour, a token waited 5
 
 **Cause.** The library's parser rejects the whole set for one key, and its chain of caches counts the fallback to old keys as a refresh.
 
-**Fix.** `JwksCache` replaces that chain. It parses each key by itself, and only a successful fetch renews the keys. The next fetch waits for ten times the duration of the last.
+**Fix.** `JwksCache` replaces that chain. It parses each key by itself, and only a successful fetch renews the keys. A failed refresh is repeated after ten times its duration.
+The first version applied that backoff to unknown keys too, and a later test found that one timed-out first fetch then refused all logins for 30 s.
 A refresh in the background was not built: the first token after a quiet hour would be checked against outdated keys.
 
 **Cost.** While the URL hangs and the keys are outdated, tokens wait during 3 of every 33 s, instead of once an hour.

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -35,7 +36,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The time in which a client must send its next request, and read a response. */
   private static final int TIMEOUT_SECONDS = 30;
 
-  private static final int MAX_PIPELINED_REQUEST_COUNT = 4;
+  /** Reading pauses behind an unanswered request, so only one read can bring this many. */
+  private static final int MAX_PIPELINED_REQUEST_COUNT = 64;
 
   /** Each write is copied to direct memory, which the broker's budgets do not cover. */
   private static final int WRITE_BYTES = 32 << 10;
@@ -50,6 +52,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private Runnable taskCanceller = () -> {};
   private @Nullable Future<?> timer;
+
+  /** Whether the connection ends once {@link #requests} are answered. */
+  private boolean hasInputEnded;
 
   HttpConnection(
       Channel channel,
@@ -76,17 +81,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (!(message instanceof HttpRequest request) || !channel.isActive()) {
-      return;
-    }
-    if (requests.size() == MAX_PIPELINED_REQUEST_COUNT) {
-      channel.close();
+    if (!(message instanceof HttpRequest request) || hasInputEnded || !channel.isActive()) {
       return;
     }
     connections.recordRequest(channel);
     requests.add(request);
+    hasInputEnded = requests.size() == MAX_PIPELINED_REQUEST_COUNT;
+    channel.config().setAutoRead(requests.size() == 1);
     if (requests.size() == 1) {
       startResponse(request);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      hasInputEnded = true;
+      if (requests.isEmpty()) {
+        channel.close();
+      }
     }
   }
 
@@ -141,10 +154,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!channel.isActive()) {
       return;
     }
-    if (requests.isEmpty()) {
-      restartTimer();
-    } else {
+    if (!requests.isEmpty()) {
       startResponse(requests.getFirst());
+    } else if (hasInputEnded) {
+      channel.close();
+    } else {
+      restartTimer();
+      channel.config().setAutoRead(true);
     }
   }
 

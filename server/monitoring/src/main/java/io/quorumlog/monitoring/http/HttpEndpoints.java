@@ -109,6 +109,7 @@ public final class HttpEndpoints {
             .channel(NioServerSocketChannel.class)
             // A pool would keep megabytes of direct memory for a few requests a minute.
             .childOption(ChannelOption.ALLOCATOR, new UnpooledByteBufAllocator(false))
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -158,6 +159,7 @@ public final class HttpEndpoints {
         .addLast(
             new HttpServerCodec(
                 new HttpDecoderConfig()
+                    .setStrictLineParsing(false)
                     .setMaxInitialLineLength(MAX_HEADER_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
                     .setHeadersFactory(new BoundedHeaders())

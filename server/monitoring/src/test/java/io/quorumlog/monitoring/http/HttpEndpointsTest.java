@@ -67,6 +67,18 @@ class HttpEndpointsTest {
   }
 
   @Test
+  void answersClientThatHasShutDownItsOutput() throws IOException {
+    Socket socket =
+        openConnection("GET /health/live HTTP/1.1\n\n".repeat(6) + "GET /large HTTP/1.1\n\n");
+    socket.shutdownOutput();
+
+    String responses = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    assertThat(responses.split("HTTP/1.1 200", -1).length - 1).isEqualTo(7);
+    assertThat(responses.length()).isGreaterThan(LARGE_BODY.length);
+  }
+
+  @Test
   void refusesMalformedRequests() throws IOException {
     for (String request :
         List.of(

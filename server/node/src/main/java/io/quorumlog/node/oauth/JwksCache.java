@@ -39,14 +39,14 @@ final class JwksCache implements JWKSource<SecurityContext> {
   /** Any client can name an unknown key, which causes at most two fetches in this time. */
   private static final long RATE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** All tokens wait for a fetch, so the next follows after this multiple of its duration. */
+  /** All tokens wait for a fetch, so a failed refresh is repeated after this many durations. */
   private static final int BACKOFF_FACTOR = 10;
 
   private final URL url;
   private final long refreshNanos;
   private JWKSet keys = new JWKSet();
 
-  /** When {@link #keys} become outdated. A failed fetch does not postpone it. */
+  /** When a token of a known key next causes a fetch. */
   private long expiryNanos = System.nanoTime();
 
   private long nextFetchNanos = expiryNanos;
@@ -81,22 +81,26 @@ final class JwksCache implements JWKSource<SecurityContext> {
   /** Returns whether the fetch has succeeded. */
   private boolean refreshKeys() {
     long startNanos = System.nanoTime();
+    boolean hasSucceeded = false;
     try {
       keys = parseKeys(fetchText());
-      expiryNanos = startNanos + refreshNanos;
-      return true;
+      hasSucceeded = true;
     } catch (IOException | ParseException e) {
       LOG.warn("Cannot fetch {}, so its previous keys stay in use: {}", url, e.getMessage());
-      return false;
-    } finally {
-      long endNanos = System.nanoTime();
-      long delayNanos =
-          Math.max(
-              BACKOFF_FACTOR * (endNanos - startNanos),
-              lastFetchNanos + RATE_LIMIT_NANOS - endNanos);
-      nextFetchNanos = endNanos + Math.min(delayNanos, refreshNanos / 2);
-      lastFetchNanos = startNanos;
     }
+    long endNanos = System.nanoTime();
+    long durationNanos = endNanos - startNanos;
+    if (hasSucceeded) {
+      expiryNanos = startNanos + refreshNanos;
+    } else if (endNanos - expiryNanos >= 0) {
+      expiryNanos = endNanos + Math.min(BACKOFF_FACTOR * durationNanos, refreshNanos / 2);
+    }
+    // The tokens of known keys that have waited for this fetch must not wait for another.
+    long delayNanos =
+        Math.max(keys.isEmpty() ? 0 : durationNanos, lastFetchNanos + RATE_LIMIT_NANOS - endNanos);
+    nextFetchNanos = endNanos + Math.min(delayNanos, refreshNanos / 2);
+    lastFetchNanos = startNanos;
+    return hasSucceeded;
   }
 
   /** Skips each unusable key, as RFC 7517, section 5, recommends. */

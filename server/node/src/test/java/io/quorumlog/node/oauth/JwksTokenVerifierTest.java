@@ -200,6 +200,20 @@ class JwksTokenVerifierTest {
               assertThatThrownBy(() -> verifier.verifyToken(token))
                   .isInstanceOf(IOException.class));
       assertThat(responder.join(Duration.ofSeconds(30))).as("the connection is closed").isTrue();
+
+      Thread.ofPlatform().daemon().start(() -> sendKeys(server));
+      assertThat(verifier.verifyToken(token)).as("the retry").isInstanceOf(Accepted.class);
+    }
+  }
+
+  private void sendKeys(ServerSocket server) {
+    try (Socket socket = server.accept()) {
+      String response = "HTTP/1.0 200 OK\r\n\r\n" + new JWKSet(key);
+      socket.getOutputStream().write(response.getBytes(StandardCharsets.UTF_8));
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    } catch (IOException _) {
+      // The verifier has closed the connection, or has not opened one.
     }
   }
 
