@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.controller.leadership.EpochSkips;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.Timing;
@@ -20,11 +21,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The active controller's periodic work: internal topics, witnesses, repairs, reassignments,
- * failback, disconnected leaders and WAL position checkpoints.
+ * failback, disconnected leaders, epoch skips and WAL position checkpoints.
  */
 final class MaintenanceTasks {
   private static final Logger LOG = LoggerFactory.getLogger(MaintenanceTasks.class);
   static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long EPOCH_SKIP_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final ControllerContext context;
   private final EventLoop loop;
@@ -35,6 +37,7 @@ final class MaintenanceTasks {
   private final DisconnectedLeaderReplacement disconnectedLeaders;
   private final long checkpointIntervalNanos;
   private long nextCheckpointNanos;
+  private long nextEpochSkipNanos;
   private long nextFailbackNanos = Long.MIN_VALUE;
 
   MaintenanceTasks(
@@ -51,6 +54,7 @@ final class MaintenanceTasks {
     this.disconnectedLeaders = new DisconnectedLeaderReplacement(context, pipeline);
     this.checkpointIntervalNanos = context.config().checkpointIntervalNanos();
     this.nextCheckpointNanos = loop.getNanos();
+    this.nextEpochSkipNanos = loop.getNanos() + EPOCH_SKIP_INTERVAL_NANOS;
   }
 
   /**
@@ -68,6 +72,7 @@ final class MaintenanceTasks {
           pipeline.appendRecords(context.deletedNames().planRelease(pipeline.getImage()));
           witnesses.updateWitnesses();
           startRepairs();
+          skipEpochsIfDue();
           if (loop.getNanos() >= nextCheckpointNanos
               || spreadMeter.isMeasuring()
               || ReassignmentCompletion.isDue(context.tracker())
@@ -102,6 +107,14 @@ final class MaintenanceTasks {
       pipeline.appendRecords(PositionCheckpoint.planBatch(pipeline.getImage(), healthyHeartbeats));
     }
     pipeline.runAfterCommit(this::scheduleRound);
+  }
+
+  private void skipEpochsIfDue() {
+    if (loop.getNanos() >= nextEpochSkipNanos) {
+      nextEpochSkipNanos = loop.getNanos() + EPOCH_SKIP_INTERVAL_NANOS;
+      pipeline.appendRecords(
+          EpochSkips.planPeriodicSkip(pipeline.getImage(), loop.getWallClockMillis()));
+    }
   }
 
   private boolean isFailbackDue() {

@@ -14,22 +14,62 @@ import java.util.List;
 public final class EpochSkips {
   private static final Instant CLOCK_ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
 
-  /** A clock beyond the year 2060 is ignored, so that a wrong one cannot exhaust the epochs. */
+  /** A clock beyond the year 2060 counts only modulo {@link #CLOCK_MODULUS}. */
   private static final long MAX_CLOCK_EPOCH = 1 << 30;
+
+  /** 97 days in seconds: the most epochs that a clock which is behind the epochs can skip. */
+  private static final long CLOCK_MODULUS = 1 << 23;
+
+  /** The lead over the clock that skew between controllers and a burst of elections explain. */
+  private static final long MAX_IGNORED_LEAD = 60;
+
+  /** No clock skips beyond this, so that repeated clock faults cannot exhaust the epochs. */
+  private static final long MAX_SKIPPED_EPOCH = 7L << 28;
 
   private EpochSkips() {}
 
   /**
    * Skips to the number of seconds since {@link #CLOCK_ORIGIN}. The only node that holds lost
    * epochs may be down, and then only the clock shows that the log is older than it appears.
+   *
+   * <p>An epoch that is ahead of the clock, as after a clock fault, skips to the next value that is
+   * congruent to the clock. From then on, each skip equals the seconds since the previous one.
    */
   public static List<MetadataRecord> planTakeoverSkip(ClusterImage image, long wallClockMillis) {
-    long epoch = wallClockMillis / 1000 - CLOCK_ORIGIN.getEpochSecond();
+    long clockEpoch = computeClockEpoch(wallClockMillis);
+    long leaderEpoch = computeSkippedEpoch(image.getMinLeaderEpoch(), clockEpoch);
+    long brokerEpoch = computeSkippedEpoch(image.getLastBrokerEpoch(), clockEpoch);
     boolean isNewCluster = image.getLastBrokerEpoch() == 0;
-    boolean isAhead = epoch > image.getMinLeaderEpoch() || epoch > image.getLastBrokerEpoch();
-    return isNewCluster || !isAhead || epoch > MAX_CLOCK_EPOCH
+    boolean isAhead =
+        leaderEpoch > image.getMinLeaderEpoch() || brokerEpoch > image.getLastBrokerEpoch();
+    return isNewCluster || !isAhead
         ? List.of()
-        : List.of(new SkipEpochs((int) epoch, epoch));
+        : List.of(new SkipEpochs((int) leaderEpoch, brokerEpoch));
+  }
+
+  /**
+   * Repeats {@link #planTakeoverSkip} while the leader epochs are ahead of the clock. A backup then
+   * has their current lead, so its restore within {@link #CLOCK_MODULUS} starts above the lost
+   * epochs.
+   */
+  public static List<MetadataRecord> planPeriodicSkip(ClusterImage image, long wallClockMillis) {
+    return image.getMinLeaderEpoch() > computeClockEpoch(wallClockMillis) + MAX_IGNORED_LEAD
+        ? planTakeoverSkip(image, wallClockMillis)
+        : List.of();
+  }
+
+  private static long computeClockEpoch(long wallClockMillis) {
+    return wallClockMillis / 1000 - CLOCK_ORIGIN.getEpochSecond();
+  }
+
+  private static long computeSkippedEpoch(long epoch, long clockEpoch) {
+    if (clockEpoch >= epoch && clockEpoch <= MAX_CLOCK_EPOCH) {
+      return clockEpoch;
+    }
+    long skipCount = Math.floorMod(clockEpoch - epoch, CLOCK_MODULUS);
+    return skipCount >= CLOCK_MODULUS - MAX_IGNORED_LEAD || epoch + skipCount > MAX_SKIPPED_EPOCH
+        ? epoch
+        : epoch + skipCount;
   }
 
   /** Skips the leader epochs up to {@code lastLeaderEpoch}, which a registering broker holds. */

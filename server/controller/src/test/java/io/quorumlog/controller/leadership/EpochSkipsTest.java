@@ -1,0 +1,80 @@
+package io.quorumlog.controller.leadership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.ClusterImages;
+import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.MetadataRecord.SkipEpochs;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EpochSkipsTest {
+  private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
+  private static final int START_EPOCH = 365 * 86_400;
+
+  private final ClusterImage image =
+      applyTakeover(applyRecords(ClusterImages.createEmpty(), List.of(new SkipEpochs(0, 3))), START);
+
+  @Test
+  void followsCorrectClock() {
+    ClusterImage next = applyTakeover(image, START.plusSeconds(100));
+
+    assertThat(next.getMinLeaderEpoch()).isEqualTo(START_EPOCH + 100);
+    assertThat(next.getLastBrokerEpoch()).isEqualTo(START_EPOCH + 100);
+  }
+
+  @Test
+  void skipsNothingForSmallSkewOrOnRunningController() {
+    assertThat(EpochSkips.planTakeoverSkip(image, START.minusSeconds(5).toEpochMilli())).isEmpty();
+    assertThat(EpochSkips.planPeriodicSkip(image, START.plusSeconds(9999).toEpochMilli()))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30 * 365, 50 * 365, -60 * 365})
+  void restoreAfterClockFaultStartsAboveLostEpochs(int offsetDays) {
+    ClusterImage backup = applyTakeover(image, START.plus(Duration.ofDays(offsetDays)));
+
+    ClusterImage lost = applyTakeover(backup, START.plusSeconds(1000));
+    ClusterImage restored = applyTakeover(backup, START.plusSeconds(2000));
+
+    assertThat(lost.getMinLeaderEpoch()).isGreaterThan(backup.getMinLeaderEpoch());
+    assertThat(restored.getMinLeaderEpoch()).isEqualTo(lost.getMinLeaderEpoch() + 1000);
+    assertThat(restored.getLastBrokerEpoch()).isEqualTo(lost.getLastBrokerEpoch() + 1000);
+  }
+
+  @Test
+  void restoreStartsAboveLostEpochsAfterRealTimeHasPassedTheWrongClock() {
+    ClusterImage backup = applyTakeover(image, START.plus(Duration.ofDays(1)));
+    backup = applyRecords(backup, EpochSkips.planPeriodicSkip(backup, START.toEpochMilli()));
+
+    ClusterImage lost = applyTakeover(backup, START.plusSeconds(1000));
+    ClusterImage restored = applyTakeover(backup, START.plus(Duration.ofDays(2)));
+
+    assertThat(restored.getMinLeaderEpoch()).isGreaterThan(lost.getMinLeaderEpoch());
+  }
+
+  @Test
+  void alternatingClocksCannotExhaustEpochs() {
+    ClusterImage next = image;
+    for (int count = 0; count < 1000; count++) {
+      next = applyTakeover(applyTakeover(next, START.plus(Duration.ofDays(30 * 365))), START);
+    }
+
+    assertThat(next.getMinLeaderEpoch()).isBetween(START_EPOCH, Integer.MAX_VALUE - 100_000_000);
+    assertThat(next.getLastBrokerEpoch()).isLessThan(Integer.MAX_VALUE - 100_000_000);
+  }
+
+  private static ClusterImage applyTakeover(ClusterImage image, Instant clock) {
+    return applyRecords(image, EpochSkips.planTakeoverSkip(image, clock.toEpochMilli()));
+  }
+
+  private static ClusterImage applyRecords(ClusterImage image, List<MetadataRecord> records) {
+    return image.applyRecords(image.getEndOffset() + 1, records).image();
+  }
+}
