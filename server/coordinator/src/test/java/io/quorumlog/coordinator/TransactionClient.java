@@ -48,18 +48,19 @@ final class TransactionClient {
     return client;
   }
 
+  Call<InitProducerIdResponseData> startInit() {
+    return fixture.sendRequest(
+        new InitProducerIdRequestData()
+            .setTransactionalId(transactionalId)
+            .setTransactionTimeoutMs(timeoutMillis)
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.epoch()),
+        5,
+        new InitProducerIdResponseData());
+  }
+
   Errors initProducer() {
-    var response =
-        fixture
-            .sendRequest(
-                new InitProducerIdRequestData()
-                    .setTransactionalId(transactionalId)
-                    .setTransactionTimeoutMs(timeoutMillis)
-                    .setProducerId(producer.producerId())
-                    .setProducerEpoch(producer.epoch()),
-                5,
-                new InitProducerIdResponseData())
-            .waitForResponse();
+    var response = startInit().waitForResponse();
     if (response.errorCode() == Errors.NONE.code()) {
       producer = new ProducerIdentity(response.producerId(), response.producerEpoch());
     }

@@ -213,6 +213,28 @@ class TransactionTest {
 
   /** KAFKA-17754. */
   @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 300"})
+  void delayedInitDoesNotFenceItsRepetition(boolean changesLeader, int otherIdCount) {
+    long oldConnectionNanos = fixture.openConnection();
+    fixture.runForMillis(1);
+    var instance = TransactionClient.startInstance(fixture, "transfers", usesVersion2);
+    for (int index = 0; index < otherIdCount; index++) {
+      TransactionClient.startInstance(fixture, "other-" + index, usesVersion2);
+    }
+    instance.sendOffset(2);
+    if (changesLeader) {
+      fixture.failOver();
+    }
+
+    fixture.connectionOpenNanos = oldConnectionNanos;
+    new TransactionClient(fixture, "transfers", usesVersion2).startInit();
+    fixture.connectionOpenNanos = null;
+    fixture.runForMillis(100);
+
+    assertThat(instance.describeTransaction().transactionState()).isEqualTo("Ongoing");
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void delayedEndDoesNotEndTheNextTransaction(boolean changesLeader) {
     long oldConnectionNanos = fixture.openConnection();

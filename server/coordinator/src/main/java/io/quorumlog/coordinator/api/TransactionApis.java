@@ -67,13 +67,20 @@ public final class TransactionApis {
   public void initProducerId(InitProducerIdRequestData request, RequestContext context) {
     Consumer<Result> responder =
         context.containFailures(
-            result ->
+            result -> {
+              if (result.error() == TransactionCoordinator.SUPERSEDED_CONNECTION) {
+                context.closeConnection(
+                    "%s may have been initialized on a newer connection than that of this InitProducerId request"
+                        .formatted(request.transactionalId()));
+                return;
+              }
                 context.sendResponse(
                     new InitProducerIdResponseData()
                         .setErrorCode(
                             encodeError(result, context, FIRST_INIT_VERSION_WITH_PRODUCER_FENCED))
                         .setProducerId(result.producer().producerId())
-                        .setProducerEpoch(result.producer().epoch())));
+                        .setProducerEpoch(result.producer().epoch()));
+            });
     var claimed = new ProducerIdentity(request.producerId(), request.producerEpoch());
     if ((claimed.producerId() < 0) != (claimed.epoch() < 0)) {
       responder.accept(Result.ofError(Errors.INVALID_REQUEST));
@@ -89,6 +96,7 @@ public final class TransactionApis {
                   request.transactionalId(),
                   request.transactionTimeoutMs(),
                   claimed.producerId() < 0 ? null : claimed,
+                  context.getConnectionOpenNanos(),
                   responder));
     }
   }

@@ -42,6 +42,7 @@ public final class TransactionCoordinator {
 
   private final TransactionHost host;
   private final TransactionEnvironment environment;
+  private final InitOrder initOrder;
   private final Map<String, ActiveTransaction> activeById = new LinkedHashMap<>();
 
   /** In log order. */
@@ -63,6 +64,7 @@ public final class TransactionCoordinator {
   public TransactionCoordinator(TransactionHost host, TransactionEnvironment environment) {
     this.host = host;
     this.environment = environment;
+    initOrder = new InitOrder(environment.loop().getNanos());
   }
 
   /** Continues the open transactions of the host's store, which must reflect the whole log. */
@@ -91,15 +93,19 @@ public final class TransactionCoordinator {
       String transactionalId,
       int timeoutMillis,
       @Nullable ProducerIdentity claimed,
+      long connectionOpenNanos,
       Consumer<Result> callback) {
     var request =
         new Request(
             transactionalId,
             callback,
-            () -> initProducer(transactionalId, timeoutMillis, claimed, callback));
+            () -> initProducer(transactionalId, timeoutMillis, claimed, connectionOpenNanos, callback));
     StoredTransaction state = findState(transactionalId);
     boolean isRetry = state != null && claimed != null && claimed.equals(state.previousProducer());
-    if (claimed != null
+    if (claimed == null
+        && !initOrder.admitConnection(transactionalId, state != null, connectionOpenNanos)) {
+      callback.accept(Result.ofError(SUPERSEDED_CONNECTION));
+    } else if (claimed != null
         && (state == null
             || predatesUncleanElection(state)
             || (!isRetry && !claimed.equals(state.producer())))) {
