@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator;
 
+import io.quorumlog.common.FeatureLevels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.MetadataRecord;
@@ -67,6 +68,19 @@ class RecreatedTopicCommitTest {
     ClassicConsumer member = joinClassicMember(true);
     assertThat(member.client.commitOffset(0, 999)).isEqualTo(Errors.NONE);
     displaceListedDeletions();
+
+    assertThat(member.client.commitOffset(0, 1000)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsFirstCommitAfterManyDeletionsOfOtherTopics(boolean failsOver) {
+    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST));
+    ClassicConsumer member = joinClassicMember(true);
+    displaceListedDeletions();
+    if (failsOver) {
+      fixture.failOver();
+    }
 
     assertThat(member.client.commitOffset(0, 1000)).isEqualTo(Errors.NONE);
   }

@@ -43,6 +43,7 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
       member.assignment = stored.assignment();
       member.metadataOffset =
           stored.metadataOffset() == 0 ? host.getImage().getEndOffset() : stored.metadataOffset();
+      member.topicIdsHash = stored.topicIdsHash();
       member.joinConnectionNanos = host.getLoop().getNanos();
       // A static member may have missed the rebalance, and then only its session timeout removes
       // it.

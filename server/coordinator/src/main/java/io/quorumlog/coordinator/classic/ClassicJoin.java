@@ -109,7 +109,7 @@ record ClassicJoin(
     ClassicMember member =
         roster.addMember(MemberIds.createMemberId(profile, host.getLoop().getRandom()), profile);
     member.assignment = oldMember.assignment;
-    member.metadataOffset = host.getImage().getEndOffset();
+    DeletedTopicPositions.recordCurrentTopics(member, host.getImage());
     member.parkJoin(context);
     if (rebalance.getPhase() == Phase.STABLE && isAssignmentValid(oldMember, member)) {
       rebalance.commitReplacement(

@@ -28,6 +28,9 @@ final class ClassicMember {
   /** See {@link ClassicMembership.Member#metadataOffset}. */
   long metadataOffset;
 
+  /** See {@link ClassicMembership.Member#topicIdsHash}. */
+  long topicIdsHash;
+
   private final MemberSessions sessions;
   private boolean removed;
   private @Nullable RequestContext parkedJoin;

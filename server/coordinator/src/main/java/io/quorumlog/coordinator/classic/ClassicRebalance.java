@@ -260,6 +260,7 @@ final class ClassicRebalance {
     phaseDeadlineNanos = NO_DEADLINE;
     initialDelayEndNanos = 0;
     for (ClassicMember member : roster.getMembers()) {
+      DeletedTopicPositions.handleRevocation(member, host.getImage());
       member.assignment = new byte[0];
       member.syncExpected = member.hasParkedJoin();
     }

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.classic;
 
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.coordinator.classic.ConsumerSubscriptions.TopicEntry;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.state.PartitionSet;
@@ -14,7 +15,8 @@ import java.util.stream.Collectors;
  * by topic name, and would commit it to a new topic of that name.
  *
  * <p>The image lists only the latest deletions. If it omits one since the member read its
- * positions, the member may commit only where the current topic already has an offset.
+ * positions, and the assigned topics are not known to have kept their ids, the member may commit
+ * only where the current topic already has an offset.
  */
 final class DeletedTopicPositions {
   private DeletedTopicPositions() {}
@@ -30,8 +32,24 @@ final class DeletedTopicPositions {
     if (parsed == null
         || parsed.ownedPartitions().stream()
             .noneMatch(entry -> mayBeAnyTopic || deletedNames.contains(entry.topicName()))) {
+      recordCurrentTopics(member, image);
+    } else if (member.topicIdsHash != hashAssignedTopicIds(member, image)) {
+      member.topicIdsHash = 0;
+    }
+  }
+
+  /** Called before the assignment is cleared, while {@code topicIdsHash} still describes it. */
+  static void handleRevocation(ClassicMember member, ClusterImage image) {
+    if (member.metadataOffset < image.getTopicDeletions().omittedEndOffset()
+        && !omitsDeletions(member, image)) {
       member.metadataOffset = image.getEndOffset();
     }
+  }
+
+  /** Records that the member has positions only in the topics of {@code image}. */
+  static void recordCurrentTopics(ClassicMember member, ClusterImage image) {
+    member.metadataOffset = image.getEndOffset();
+    member.topicIdsHash = hashAssignedTopicIds(member, image);
   }
 
   /** Returns whether {@code offsets} include the successor of a topic that the member has read. */
@@ -53,7 +71,25 @@ final class DeletedTopicPositions {
   }
 
   private static boolean omitsDeletions(ClassicMember member, ClusterImage image) {
-    return member.metadataOffset < image.getTopicDeletions().omittedEndOffset();
+    return member.metadataOffset < image.getTopicDeletions().omittedEndOffset()
+        && (member.topicIdsHash == 0 || member.topicIdsHash != hashAssignedTopicIds(member, image));
+  }
+
+  /** Returns 0 unless {@code image} has every assigned topic. The ids are random. */
+  private static long hashAssignedTopicIds(ClassicMember member, ClusterImage image) {
+    var assignment = ConsumerSubscriptions.parseAssignment(member.assignment);
+    if (assignment == null) {
+      return 0;
+    }
+    long hash = 0;
+    for (TopicEntry entry : assignment.partitions()) {
+      TopicImage topic = image.getTopic(entry.topicName());
+      if (topic == null) {
+        return 0;
+      }
+      hash += 31 * topic.getId().getMostSignificantBits() + topic.getId().getLeastSignificantBits();
+    }
+    return hash;
   }
 
   private static PartitionSet collectPartitions(List<TopicOffsets> offsets) {

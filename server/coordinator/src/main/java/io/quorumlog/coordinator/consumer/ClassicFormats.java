@@ -136,7 +136,8 @@ final class ClassicFormats {
                         profile,
                         encodeAssignment(
                             roster.getExistingMember(memberId).progress().assigned(), image),
-                        image.getEndOffset())));
+                        image.getEndOffset(),
+                        /* topicIdsHash= */ 0)));
     return new ClassicMembership(
         groupEpoch,
         ClassicMembership.Phase.PREPARING_REBALANCE,

@@ -71,7 +71,7 @@ class GroupStoreTest {
     var profile = new ClassicMembership.Profile(null, "client", "host", 1, 1, List.of());
     List<ClassicMembership.Member> members =
         Stream.of("a", "b", "c", "d")
-            .map(memberId -> new ClassicMembership.Member(memberId, profile, new byte[10], 0))
+            .map(memberId -> new ClassicMembership.Member(memberId, profile, new byte[10], 0, 0))
             .toList();
     var stable =
         new ClassicMembership(1, ClassicMembership.Phase.STABLE, "consumer", "range", "a", members);
