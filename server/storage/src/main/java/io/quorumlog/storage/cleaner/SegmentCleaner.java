@@ -168,11 +168,11 @@ public final class SegmentCleaner {
     rebuildRequests.put(partitionId, request);
   }
 
-  /** Starts the retention of the undated tombstones below {@code pendingOffset}. */
+  /** Starts the retention of the tombstones below {@code pendingOffset}, unless it has begun. */
   public void dateTombstones(PartitionId partitionId, long pendingOffset, long nowMillis) {
     LogState log = context.state().logs.get(partitionId);
     if (log != null
-        && log.tombstones.isUndated()
+        && log.tombstones.needsDating(nowMillis)
         && log.tombstones.pendingOffset() == pendingOffset) {
       log.tombstones = new TombstoneState(log.tombstones.removedOffset(), pendingOffset, nowMillis);
     }

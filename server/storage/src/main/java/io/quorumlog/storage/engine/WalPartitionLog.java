@@ -713,7 +713,7 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   private boolean canDateTombstones(CompactionPolicy topicPolicy) {
-    return state.tombstones.isUndated()
+    return state.tombstones.needsDating(topicPolicy.maxNowMillis())
         && state.tombstones.pendingOffset() <= topicPolicy.agreedOffset();
   }
 

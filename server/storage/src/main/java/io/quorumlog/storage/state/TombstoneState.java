@@ -19,6 +19,11 @@ public record TombstoneState(long removedOffset, long pendingOffset, long pendin
     return pendingOffset > 0 && pendingMillis == UNDATED;
   }
 
+  /** Returns whether the tombstones have no time, or one from a clock that was ahead. */
+  public boolean needsDating(long maxNowMillis) {
+    return pendingOffset > 0 && pendingMillis > maxNowMillis;
+  }
+
   /** Returns the offset below which {@code policy} removes tombstones. */
   public long findExpiredOffset(CompactionPolicy policy) {
     return pendingMillis <= policy.tombstoneCutoffMillis() ? pendingOffset : 0;

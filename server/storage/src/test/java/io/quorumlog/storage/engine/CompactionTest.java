@@ -205,6 +205,31 @@ class CompactionTest {
   }
 
   @Test
+  void removesTombstoneThatWasDatedByClockThatWasAhead() {
+    StoreHarness harness = new StoreHarness(1);
+    harness.startStore();
+    appendValue(harness.openLog(0), new byte[1]);
+    appendValue(harness.openLog(0), null);
+    appendRecord(harness.openLog(0), new byte[2], new byte[1]);
+    harness.waitForCheckpoint();
+
+    for (long nowMillis = 10_000; nowMillis < 140_000; nowMillis += 1000) {
+      long maxNowMillis = nowMillis < 70_000 ? nowMillis + 1_000_000_000_000L : nowMillis;
+      var policy =
+          new CompactionPolicy(maxNowMillis, Long.MAX_VALUE, Long.MIN_VALUE, nowMillis - 4000, 0);
+      if (harness.openLog(0).isCompactionDue(policy)) {
+        harness.openLog(0).requestCompaction(policy);
+      }
+      harness.simulator.runFor(Duration.ofSeconds(1));
+      if (nowMillis == 73_000) {
+        assertThat(countRecords(harness.readAll(harness.openLog(0)))).isEqualTo(2);
+      }
+    }
+
+    assertThat(countRecords(harness.readAll(harness.openLog(0)))).isOne();
+  }
+
+  @Test
   void compactsRecordsAfterUnreadableRange() {
     StoreHarness harness = new StoreHarness(1);
     harness.startStore();
