@@ -33,6 +33,7 @@ final class SimulatedNode {
   final List<VoterChange> pendingChanges = new ArrayList<>();
 
   SafetyChecker checker;
+  NodeRuntime processRuntime;
   HashingStateMachine state;
   Voter voter;
   Observer observer;
@@ -69,6 +70,7 @@ final class SimulatedNode {
     state = new HashingStateMachine(this::handleStateChange, this::handleEntry);
     machine.start(
         process -> {
+          processRuntime = process;
           NodeRuntime runtime = new ObservedRuntime(process);
           loop = runtime.createEventLoop("application");
           NodeIdentity.Role role =

@@ -1,5 +1,6 @@
 package io.quorumlog.raft.observer;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.raft.cluster.VoterLink;
 import io.quorumlog.raft.message.FetchMessage;
 import io.quorumlog.runtime.Service;
@@ -12,6 +13,12 @@ final class FetchProtocol {
 
   /** A controller closes the connection of an observer that has been silent for this long. */
   static final long SESSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
+
+  /**
+   * The level of the last change of a {@link FetchMessage}, above which no controller sends one. A
+   * broker of an earlier release can thus read the log up to the level at which it must exit.
+   */
+  static final int MAX_MESSAGE_LEVEL = FeatureLevels.RAFT_EPOCH_IDS;
 
   static final VoterLink.Protocol<FetchMessage> LINK =
       new VoterLink.Protocol<>(

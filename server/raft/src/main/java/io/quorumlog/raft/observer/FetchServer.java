@@ -181,7 +181,7 @@ public final class FetchServer implements CommitListener {
             if (witnessIds.contains(session.observerId)
                 && session.isSameCluster()
                 && session.connection.isWritable()) {
-              session.connection.sendMessage(FetchMessage.CODEC, request);
+              session.sendMessage(request);
             }
           }
         });
@@ -307,17 +307,25 @@ public final class FetchServer implements CommitListener {
       return clusterId != null && clusterId.equals(observerClusterId);
     }
 
+    private int getMessageLevel() {
+      return Math.min(connection.getFeatureLevel(), FetchProtocol.MAX_MESSAGE_LEVEL);
+    }
+
+    private void sendMessage(FetchMessage message) {
+      connection.sendFrame(
+          output -> FetchMessage.CODEC.encodeMessage(message, getMessageLevel(), output));
+    }
+
     private void sendVoters() {
       if (voters != null && !voters.equals(sentVoters)) {
         sentVoters = voters;
-        connection.sendMessage(FetchMessage.CODEC, new FetchMessage.Voters(voters));
+        sendMessage(new FetchMessage.Voters(voters));
       }
     }
 
     private void sendStatus() {
       sendVoters();
-      connection.sendMessage(
-          FetchMessage.CODEC,
+      sendMessage(
           new SourceStatus(
               clusterId,
               entries.getEndPosition(),
@@ -403,15 +411,15 @@ public final class FetchServer implements CommitListener {
                       offset,
                       _ ->
                           FetchMessage.CODEC.encodeToBytes(
-                              response, connection.getFeatureLevel()))));
+                              response, getMessageLevel()))));
           return;
         }
         if (endOffset < entries.getEndOffset()) {
-          connection.sendMessage(FetchMessage.CODEC, response);
+          sendMessage(response);
           return;
         }
         sharedOffset = offset;
-        sharedResponse = FetchMessage.CODEC.encodeToBytes(response, connection.getFeatureLevel());
+        sharedResponse = FetchMessage.CODEC.encodeToBytes(response, getMessageLevel());
       }
       connection.sendSharedFrame(List.of(sharedResponse));
     }
@@ -427,7 +435,7 @@ public final class FetchServer implements CommitListener {
         retainedOffset = snapshot.getEndOffset();
       }
       SnapshotChunk chunk = transferredSnapshot.createChunk(transferredByteCount, maxMessageBytes);
-      connection.sendMessage(FetchMessage.CODEC, new Chunk(getCommittedEpoch(), chunk));
+      sendMessage(new Chunk(getCommittedEpoch(), chunk));
       transferredByteCount = chunk.getEndIndex();
       lastChunkNanos = clock.getNanos();
       if (chunk.isLast()) {
