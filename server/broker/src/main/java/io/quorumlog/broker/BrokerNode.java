@@ -112,6 +112,7 @@ public final class BrokerNode implements Node {
   private final IncarnationHistory history;
   private final BrokerServices services;
   private final ClientSecurity security;
+  private final Observer observer;
   private final GroupCoordinator coordinator;
   private final KafkaServer server;
   private final ClientGate clientGate;
@@ -156,7 +157,7 @@ public final class BrokerNode implements Node {
           store.raiseFeatureLevel(level);
         });
     security = new ClientSecurity(runtime, loop, settings, metadata, tokenVerifierFactory);
-    Observer observer = RaftObserver.start(runtime, settings, identity, loop, metadata);
+    observer = RaftObserver.start(runtime, settings, identity, loop, metadata);
     ControllerSession session =
         new QuorumSession(runtime, loop, settings, identity, history, metadata, observer);
     Replicas replicas = new ReplicaManager(runtime, loop, settings, store, metadata, session);
@@ -297,6 +298,12 @@ public final class BrokerNode implements Node {
 
   public boolean isServingClients() {
     return clientGate.isOpen();
+  }
+
+  @Override
+  public void handleConfigReload(Settings settings) {
+    var endpoints = settings.get(NodeSettings.VOTERS);
+    loop.execute(() -> observer.setBootstrapEndpoints(endpoints));
   }
 
   @Override

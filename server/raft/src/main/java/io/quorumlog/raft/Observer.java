@@ -22,6 +22,9 @@ public interface Observer {
    */
   long getRecoveredEndOffset();
 
+  /** Replaces the configured controllers, which are dialed while most known voters are silent. */
+  void setBootstrapEndpoints(SortedMap<Integer, Endpoint> endpoints);
+
   /** Returns the voters in this log, or the configured ones while it is empty. */
   List<Integer> getVoterIds();
 

@@ -1,5 +1,7 @@
 package io.quorumlog.raft;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static io.quorumlog.raft.SimulatedQuorum.SMALL_LIMITS;
 import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,6 +73,29 @@ class VoterChangeTest {
     quorum.voters.get(2).machine.crash();
     quorum.commitEntries(1);
     quorum.waitForConvergence();
+  }
+
+  @Test
+  void runningObserverFindsReplacedVoterThroughReloadedList() {
+    var quorum = startQuorum(2, 1, 3);
+    SimulatedNode observer = quorum.observers.getFirst();
+    SimulatedNode former = quorum.voters.getFirst();
+    quorum.simulator.getNetwork().block(observer.machine, former.machine);
+    quorum.simulator.getNetwork().block(former.machine, observer.machine);
+    SimulatedNode added = quorum.addController();
+    assertThat(quorum.changeVoters(added, true).outcome()).isEqualTo(Outcome.COMPLETED);
+    assertThat(quorum.changeVoters(former, false).outcome()).isEqualTo(Outcome.COMPLETED);
+    quorum.runForMillis(100);
+    former.machine.crash();
+    quorum.commitEntries(1);
+    quorum.runForMillis(5000);
+    assertThat(observer.state.endOffset).isLessThan(quorum.checker.getCommittedEndOffset());
+
+    var endpoints = new TreeMap<>(Map.of(added.nodeId, added.machine.getInternalEndpoint()));
+    observer.execute(() -> observer.observer.setBootstrapEndpoints(endpoints));
+
+    quorum.waitForConvergence();
+    assertThat(observer.observer.getVoterIds()).containsExactly(added.nodeId);
   }
 
   @Test

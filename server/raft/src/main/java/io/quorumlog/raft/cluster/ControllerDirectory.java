@@ -30,6 +30,9 @@ public final class ControllerDirectory {
   private final Map<Integer, VoterReport> reports = new TreeMap<>();
   private final ControllerAddresses addresses;
 
+  /** The list that the configuration file has now, which is only dialed. */
+  private SortedMap<Integer, Endpoint> bootstrapEndpoints;
+
   /** {@code ownEndpoint} is null on a broker. */
   public ControllerDirectory(
       int nodeId,
@@ -39,6 +42,7 @@ public final class ControllerDirectory {
       Supplier<@Nullable VoterSet> storedVoters) {
     this.nodeId = nodeId;
     this.configuredEndpoints = configuredEndpoints;
+    this.bootstrapEndpoints = configuredEndpoints;
     this.configuredVoters = VoterSet.createInitial(configuredEndpoints);
     this.pinnedClusterId = pinnedClusterId;
     this.storedVoters = storedVoters;
@@ -86,10 +90,15 @@ public final class ControllerDirectory {
     SortedMap<Integer, Endpoint> endpoints = new TreeMap<>();
     int ownCount = voters.containsVoter(nodeId) ? 1 : 0;
     if (countReports(voters, pinnedClusterId.get()) + ownCount < voters.getMajoritySize()) {
-      endpoints.putAll(configuredEndpoints);
+      endpoints.putAll(bootstrapEndpoints);
     }
     endpoints.putAll(collectVoterEndpoints());
     return endpoints;
+  }
+
+  /** Replaces the configured controllers in {@link #collectEndpoints}. */
+  public void setBootstrapEndpoints(SortedMap<Integer, Endpoint> endpoints) {
+    bootstrapEndpoints = endpoints;
   }
 
   /** Returns the voters of known address, each at the address that it advertises. */

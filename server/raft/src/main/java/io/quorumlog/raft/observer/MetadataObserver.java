@@ -128,6 +128,12 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   }
 
   @Override
+  public void setBootstrapEndpoints(SortedMap<Integer, Endpoint> endpoints) {
+    directory.setBootstrapEndpoints(endpoints);
+    updateLinks();
+  }
+
+  @Override
   public List<Integer> getVoterIds() {
     return directory.getVoters().getIds();
   }
