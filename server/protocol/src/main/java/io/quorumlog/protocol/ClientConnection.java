@@ -594,9 +594,9 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
-  /** Returns the throttle time that the request quota imposes on a request of {@code apiKey}. */
-  int takeRequestThrottleMillis(ApiKeys apiKey) {
-    if (!session.hasRequestQuota() || RequestDecoder.isAuthenticationApi(apiKey.id)) {
+  /** Returns the throttle time that the request quota imposes on a completed request. */
+  int takeRequestThrottleMillis() {
+    if (!session.hasRequestQuota()) {
       return 0;
     }
     server.getRequestTimer().chargeElapsedTime();

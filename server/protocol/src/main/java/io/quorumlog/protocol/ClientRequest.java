@@ -387,7 +387,7 @@ final class ClientRequest implements RequestContext {
               .formatted(header.apiKey(), header.correlationId(), header.clientId()));
     }
     completed = true;
-    throttleConnection(connection.takeRequestThrottleMillis(header.apiKey()));
+    throttleConnection(connection.takeRequestThrottleMillis());
     statistics.durations().recordNanos(connection.getNanos() - startNanos);
     resumeReading();
     connection.handleCompletion(pipelined);

@@ -1,5 +1,7 @@
 package io.quorumlog.systemtests.security;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +73,22 @@ class RateQuotaTest {
       connection.fetchMetadata(List.of());
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isGreaterThan(Duration.ofSeconds(1));
+    } finally {
+      setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", null);
+    }
+  }
+
+  @Test
+  void throttlesApiVersions() throws Exception {
+    setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", 0.00001);
+    try (var connection =
+        new BrokerConnection(cluster.getNode(1).getEndpoint(), Duration.ofMinutes(1))) {
+      long startNanos = System.nanoTime();
+      for (int count = 0; count < 3; count++) {
+        connection.sendRequest(new ApiVersionsRequestData(), 2, ApiVersionsResponseData.class);
+      }
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(2));
     } finally {
       setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", null);
     }
