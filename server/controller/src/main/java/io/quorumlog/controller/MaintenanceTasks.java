@@ -1,9 +1,9 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.controller.leadership.EpochSkips;
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.Timing;
+import io.quorumlog.controller.leadership.EpochSkips;
 import io.quorumlog.controller.leadership.Failback;
 import io.quorumlog.controller.leadership.PeerLinks;
 import io.quorumlog.controller.leadership.PositionCheckpoint;

@@ -1,8 +1,8 @@
 package io.quorumlog.coordinator;
 
-import io.quorumlog.common.FeatureLevels;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.TopicDeletions;
 import java.util.List;

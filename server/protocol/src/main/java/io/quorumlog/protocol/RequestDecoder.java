@@ -21,8 +21,11 @@ final class RequestDecoder {
   /** A longer id is cut, because groups store it and build member ids from it. */
   private static final int MAX_CLIENT_ID_BYTES = 1024;
 
-  /** The largest request of a client that has yet to authenticate. */
-  static final int MAX_UNAUTHENTICATED_BYTES = 16 << 10;
+  /**
+   * The largest request of a client that has yet to authenticate: a bearer token of 16 KiB with its
+   * SASL message and the request's header.
+   */
+  static final int MAX_UNAUTHENTICATED_BYTES = 18 << 10;
 
   /** The outcome of {@link #decodeFrame}. */
   sealed interface Request {

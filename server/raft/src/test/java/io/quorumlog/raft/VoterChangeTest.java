@@ -1,7 +1,5 @@
 package io.quorumlog.raft;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static io.quorumlog.raft.SimulatedQuorum.SMALL_LIMITS;
 import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,8 @@ import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

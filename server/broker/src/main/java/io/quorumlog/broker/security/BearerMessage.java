@@ -7,6 +7,13 @@ package io.quorumlog.broker.security;
  */
 record BearerMessage(String authorizationId, String token) {
   private static final String TOKEN_PREFIX = "auth=Bearer ";
+  private static final int MAX_TOKEN_BYTES = 16 << 10;
+
+  BearerMessage {
+    if (token.length() > MAX_TOKEN_BYTES) {
+      throw new IllegalArgumentException("the token exceeds %d bytes".formatted(MAX_TOKEN_BYTES));
+    }
+  }
 
   /**
    * Throws an {@link IllegalArgumentException} that quotes nothing if {@code text} is malformed.

@@ -47,7 +47,7 @@ final class SaslAuthenticator {
   private static final long MAX_LIFETIME_MILLIS = Duration.ofDays(36_500).toMillis();
 
   /** Applies the size limit of unauthenticated requests to a re-authentication. */
-  private static final int MAX_TOKEN_BYTES = 16 << 10;
+  private static final int MAX_TOKEN_BYTES = 18 << 10;
 
   private static final String WRONG_CREDENTIALS = "invalid user name or password";
 

@@ -18,7 +18,8 @@ class EpochSkipsTest {
   private static final int START_EPOCH = 365 * 86_400;
 
   private final ClusterImage image =
-      applyTakeover(applyRecords(ClusterImages.createEmpty(), List.of(new SkipEpochs(0, 3))), START);
+      applyTakeover(
+          applyRecords(ClusterImages.createEmpty(), List.of(new SkipEpochs(0, 3))), START);
 
   @Test
   void followsCorrectClock() {

@@ -74,12 +74,12 @@ public final class TransactionApis {
                         .formatted(request.transactionalId()));
                 return;
               }
-                context.sendResponse(
-                    new InitProducerIdResponseData()
-                        .setErrorCode(
-                            encodeError(result, context, FIRST_INIT_VERSION_WITH_PRODUCER_FENCED))
-                        .setProducerId(result.producer().producerId())
-                        .setProducerEpoch(result.producer().epoch()));
+              context.sendResponse(
+                  new InitProducerIdResponseData()
+                      .setErrorCode(
+                          encodeError(result, context, FIRST_INIT_VERSION_WITH_PRODUCER_FENCED))
+                      .setProducerId(result.producer().producerId())
+                      .setProducerEpoch(result.producer().epoch()));
             });
     var claimed = new ProducerIdentity(request.producerId(), request.producerEpoch());
     if ((claimed.producerId() < 0) != (claimed.epoch() < 0)) {

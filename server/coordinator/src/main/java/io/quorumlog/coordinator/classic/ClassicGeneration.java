@@ -73,7 +73,11 @@ record ClassicGeneration(int generationId, String protocolName, String leaderId)
             .map(
                 member ->
                     new ClassicMembership.Member(
-                        member.memberId, member.profile, member.assignment, member.metadataOffset, member.topicIdsHash))
+                        member.memberId,
+                        member.profile,
+                        member.assignment,
+                        member.metadataOffset,
+                        member.topicIdsHash))
             .toList());
   }
 

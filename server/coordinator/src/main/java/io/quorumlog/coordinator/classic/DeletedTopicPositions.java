@@ -1,11 +1,11 @@
 package io.quorumlog.coordinator.classic;
 
-import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.coordinator.classic.ConsumerSubscriptions.TopicEntry;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.TopicImage;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -73,8 +73,8 @@ public record ClassicMembership(
    *
    * @param metadataOffset the member has no position in a topic that was deleted before this end
    *     offset of the metadata log, or 0 if that is unknown
-   * @param topicIdsHash a hash of the ids that the assigned topics had at {@code metadataOffset}, or
-   *     0 if that is unknown
+   * @param topicIdsHash a hash of the ids that the assigned topics had at {@code metadataOffset},
+   *     or 0 if that is unknown
    */
   public record Member(
       String memberId,

@@ -99,7 +99,9 @@ public final class TransactionCoordinator {
         new Request(
             transactionalId,
             callback,
-            () -> initProducer(transactionalId, timeoutMillis, claimed, connectionOpenNanos, callback));
+            () ->
+                initProducer(
+                    transactionalId, timeoutMillis, claimed, connectionOpenNanos, callback));
     StoredTransaction state = findState(transactionalId);
     boolean isRetry = state != null && claimed != null && claimed.equals(state.previousProducer());
     if (claimed == null

@@ -408,10 +408,7 @@ public final class FetchServer implements CommitListener {
           connection.sendSharedFrame(
               List.of(
                   largeResponsesByOffset.computeIfAbsent(
-                      offset,
-                      _ ->
-                          FetchMessage.CODEC.encodeToBytes(
-                              response, getMessageLevel()))));
+                      offset, _ -> FetchMessage.CODEC.encodeToBytes(response, getMessageLevel()))));
           return;
         }
         if (endOffset < entries.getEndOffset()) {

@@ -104,6 +104,18 @@ class OAuthTest {
   }
 
   @Test
+  void appliesSizeLimitToTokenAlone() throws Exception {
+    try (Admin admin = Admin.create(createConfig(createTokenBelow(16_384)))) {
+      admin.listTopics().names().get();
+    }
+    try (Admin admin = Admin.create(createConfig(createTokenBelow(16_400)))) {
+      assertThatThrownBy(() -> admin.listTopics().names().get())
+          .hasCauseInstanceOf(SaslAuthenticationException.class)
+          .hasMessageContaining("exceeds 16384 bytes");
+    }
+  }
+
+  @Test
   void refusesTokenForOtherAudience() throws Exception {
     try (Admin admin = Admin.create(createConfig(key, "admin", "other", 3600))) {
       assertThatThrownBy(() -> admin.listTopics().names().get())
@@ -168,6 +180,18 @@ class OAuthTest {
   /** Returns the configuration of a client that reads a new token from a file. */
   private static Map<String, Object> createConfig(
       RSAKey signingKey, String subject, String audience, int lifetimeSeconds) throws Exception {
+    return createConfig(createToken(signingKey, subject, audience, lifetimeSeconds, 0));
+  }
+
+  /** Returns a valid token that is at most 8 bytes shorter than {@code maxBytes}. */
+  private static String createTokenBelow(int maxBytes) throws Exception {
+    int baseBytes = createToken(key, "admin", "quorumlog", 3600, 0).length();
+    return createToken(key, "admin", "quorumlog", 3600, (maxBytes - baseBytes) / 4 * 3);
+  }
+
+  private static String createToken(
+      RSAKey signingKey, String subject, String audience, int lifetimeSeconds, int paddingBytes)
+      throws Exception {
     long nowSeconds = Instant.now().getEpochSecond();
     var token =
         new SignedJWT(
@@ -176,13 +200,18 @@ class OAuthTest {
                 .issuer("issuer")
                 .audience(audience)
                 .subject(subject)
+                .claim("padding", "x".repeat(paddingBytes))
                 .claim("iat", nowSeconds)
                 .claim("exp", nowSeconds + lifetimeSeconds)
                 .build());
     token.sign(new RSASSASigner(signingKey));
     ISSUED_TOKENS.add(token.getSignature().toString());
+    return token.serialize();
+  }
+
+  private static Map<String, Object> createConfig(String token) throws Exception {
     String url =
-        Files.writeString(Files.createTempFile(directory, "token", ".jwt"), token.serialize())
+        Files.writeString(Files.createTempFile(directory, "token", ".jwt"), token)
             .toUri()
             .toString();
     System.setProperty(ALLOWED_URLS_PROPERTY, url);
