@@ -89,11 +89,6 @@ public enum ClientBehavior {
     return this == JAVA;
   }
 
-  /** Whether a producer is known to retry a partition's batches in the order of their sequence. */
-  public boolean retriesInSequenceOrder() {
-    return this == JAVA || this == LIBRDKAFKA;
-  }
-
   /** Whether a final error renumbers pending batches without waiting for their results. */
   public boolean renumbersBatchesInFlight() {
     return this == JAVA;

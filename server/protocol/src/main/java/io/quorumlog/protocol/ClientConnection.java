@@ -266,6 +266,10 @@ final class ClientConnection implements ConnectionHandler {
     return profile;
   }
 
+  ClientRelease getRelease() {
+    return release;
+  }
+
   ClientSession getSession() {
     return session;
   }

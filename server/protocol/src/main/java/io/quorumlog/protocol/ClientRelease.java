@@ -64,6 +64,7 @@ final class ClientRelease {
   private int fetchVersion;
   private boolean hasUnrepeatableBatches;
   private boolean needsRefresh;
+  private boolean hasRefusedProduce;
 
   /** Tells whether a Metadata request names a topic of a silent broker. Used at most once. */
   private @Nullable Predicate<MetadataRequestData> rebootstrapCondition;
@@ -128,6 +129,10 @@ final class ClientRelease {
     return !hasFetched && !hasUnrepeatableBatches;
   }
 
+  boolean hasRefusedProduce() {
+    return hasRefusedProduce;
+  }
+
   /** Returns the response that replaces that of the request's handler, or null. */
   @Nullable ApiMessage takeResponse(ClientBehavior client, @Nullable ApiMessage body, int version) {
     if (hasUnrepeatableBatches || (!needsRefresh && rebootstrapCondition == null)) {
@@ -143,6 +148,7 @@ final class ClientRelease {
     }
     if (needsRefresh && body instanceof ProduceRequestData produce && produce.acks() != 0) {
       needsRefresh = false;
+      hasRefusedProduce = true;
       return createRefusal(produce);
     }
     if (needsRefresh && body instanceof FetchRequestData && refreshesOnFetchSessionError(client)) {

@@ -352,6 +352,11 @@ final class ClientRequest implements RequestContext {
     closeReason = reason;
   }
 
+  @Override
+  public boolean followsReplacedProduce() {
+    return connection.getRelease().hasRefusedProduce();
+  }
+
   void resumeReading() {
     if (suspendsReading) {
       suspendsReading = false;

@@ -152,6 +152,11 @@ public interface RequestContext {
     return false;
   }
 
+  /** Returns whether a Produce of this connection was refused without reaching its handler. */
+  default boolean followsReplacedProduce() {
+    return false;
+  }
+
   /** Returns whether the connection has carried no other request, apart from its handshake. */
   default boolean isFirstRequest() {
     return true;

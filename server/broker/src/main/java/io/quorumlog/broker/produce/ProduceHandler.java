@@ -99,7 +99,9 @@ public final class ProduceHandler {
     refusalLog = new RefusalLog(loop);
     leaders = new LeaderLookup(services);
     deadlines = new Deadlines(loop);
-    sequenceGaps = new SequenceGaps(services.settings().get(StorageSettings.PRODUCER_EXPIRATION));
+    sequenceGaps =
+        new SequenceGaps(
+            loop::getNanos, services.settings().get(StorageSettings.PRODUCER_EXPIRATION));
     topicRules = new TopicRules(loop, services.replicas());
     producerIdLimit = new ProducerIdLimit(services);
     brokerId = services.settings().get(NodeSettings.NODE_ID);

@@ -4,10 +4,9 @@ import io.quorumlog.common.Timing;
 import io.quorumlog.replication.Replica;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -82,13 +81,19 @@ final class SequenceGaps {
    */
   private final LinkedHashMap<StreamKey, Gap> gaps = new LinkedHashMap<>();
 
-  /** The streams of {@link #mayReorderRetries} clients whose last result was an error. */
-  private final SequencedSet<StreamKey> refusedStreams = new LinkedHashSet<>();
+  /** When each stream last had an error, oldest first. */
+  private final LinkedHashMap<StreamKey, Long> errorNanosByStream = new LinkedHashMap<>();
 
-  /** For how long a batch that an earlier leader has refused may still be retried. */
+  private final LongSupplier clock;
+
+  /** For how long after its refusal a batch may still be retried. */
   private final long retryPeriodNanos;
 
-  SequenceGaps(Duration producerExpiration) {
+  /** Until then, an error that was forgotten for lack of space may be followed by a retry. */
+  private long forgottenRetryEndNanos = Long.MIN_VALUE;
+
+  SequenceGaps(LongSupplier clock, Duration producerExpiration) {
+    this.clock = clock;
     retryPeriodNanos =
         TimeUnit.MILLISECONDS.toNanos(
             Math.min(producerExpiration.toMillis(), Timing.PRODUCER_RETRY_PERIOD_MILLIS));
@@ -99,24 +104,18 @@ final class SequenceGaps {
    * or reorder their batches after each long pause, without any fault.
    */
   boolean resumesAtOnce(PartitionAppend append, long leadershipNanos) {
-    return mayReorderRetries(append)
-        && leadershipNanos >= retryPeriodNanos
-        && !refusedStreams.contains(new StreamKey(append));
+    long nowNanos = clock.getAsLong();
+    Long errorNanos = errorNanosByStream.get(new StreamKey(append));
+    return leadershipNanos >= retryPeriodNanos
+        && nowNanos >= forgottenRetryEndNanos
+        && (errorNanos == null || nowNanos - errorNanos >= retryPeriodNanos)
+        && !append.request.context.followsReplacedProduce();
   }
 
-  private static boolean mayReorderRetries(PartitionAppend append) {
-    return append.producerId >= 0
-        && !append.request.context.getClientBehavior().retriesInSequenceOrder();
-  }
-
-  private void recordResult(PartitionAppend append, Errors error) {
-    if (error != Errors.NONE) {
-      refusedStreams.addLast(new StreamKey(append));
-      if (refusedStreams.size() > MAX_ENTRY_COUNT) {
-        refusedStreams.removeFirst();
-      }
-    } else if (!refusedStreams.isEmpty()) {
-      refusedStreams.remove(new StreamKey(append));
+  private void recordError(PartitionAppend append) {
+    errorNanosByStream.putLast(new StreamKey(append), clock.getAsLong());
+    if (errorNanosByStream.size() > MAX_ENTRY_COUNT) {
+      forgottenRetryEndNanos = errorNanosByStream.pollFirstEntry().getValue() + retryPeriodNanos;
     }
   }
 
@@ -133,8 +132,8 @@ final class SequenceGaps {
 
   /** Notes that {@code append} ended with {@code error}, and returns the error to report. */
   Errors translateError(PartitionAppend append, Errors error) {
-    if (mayReorderRetries(append)) {
-      recordResult(append, error);
+    if (error != Errors.NONE && append.producerId >= 0) {
+      recordError(append);
     }
     Gap gap = findGap(append);
     if (error != Errors.OUT_OF_ORDER_SEQUENCE_NUMBER) {

@@ -20,7 +20,6 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -110,14 +109,14 @@ class ProducerRetryTest {
     assertThat(produceUntilFinalResult(10, 1)).isEqualTo(Errors.NONE);
   }
 
-  /** Some clients retry each request by itself, so a refusal would reorder their batches. */
+  /** Some clients retry each request by itself, or too few times. */
   @ParameterizedTest
-  @CsvSource({"'', NONE", "librdkafka, NOT_ENOUGH_REPLICAS"})
-  void resumesUnknownProducerAtOnceIfNoBatchCanAwaitRetry(String software, Errors expectedError) {
+  @ValueSource(strings = {"", "apache-kafka-java"})
+  void resumesUnknownProducerAtOnceIfNoBatchCanAwaitRetry(String software) {
     scenario.runForMillis(Timing.PRODUCER_RETRY_PERIOD_MILLIS);
     announceClient(software);
 
-    assertThat(produceBatch(0, 10)).isEqualTo(expectedError);
+    assertThat(produceBatch(0, 10)).isEqualTo(Errors.NONE);
   }
 
   @Test
