@@ -18,6 +18,9 @@ An object's aborted transactions and its compaction depend on records after its 
 
 A leader compares only objects that it has not uploaded itself, so the usual object still costs one read. Below feature level 9 no marker is stored, and a different object stops the eviction.
 
+**Wrong guess: that differences are rare enough for that.** A model-run test showed that the first failover of a formerly compacted topic stopped its evictions at level 8, because each replica compacts on its own.
+There an object with the log's last batch and aborted transactions is now only uploaded again. Later leaders prefer that upload, but still fall back to the first one if it is lost.
+
 **Wrong guess: that a verified replacement makes a rejection safe.** Two leaders can each reject the other's choice, if the first marker arrives late. The replacement must come from a later leader than the rejected object, or from the current one.
 `spec/eviction-proof.pml` fails without that rule.
 
@@ -37,7 +40,7 @@ A read-back and a listing of the claims count for three sweeps and the barrier's
 |---|---|
 | Evict nothing while a partition's remote records are missing | Built for the levels below 9. It misses a partition that has no remote records yet |
 | Record the first broker's location | The first broker may be the wrong one, and a restore with a copy of the bucket would need a new step |
-| Include the endpoint | Brokers may reach one store under different names |
+| Record the endpoint too | Each node may have a gateway of its own. But leaving it out let a broker evict to the former server after a move, as a model-run test showed. A broker now yields if most nodes share one other endpoint |
 | Record the location of most nodes, and move it only to one that has objects of the cluster | Built. An empty object keeps the directory from ever being empty, which also exposes another server's bucket of the same name |
 
 ## Copies

@@ -29,8 +29,9 @@ public record BrokerConfigs(SortedMap<Integer, Map<String, String>> overridesByB
   public static final int STORE_LOCATION = -3;
 
   /**
-   * The override with the bucket and prefix of the object store that a broker has last reported. It
-   * is no {@link Setting}, so clients can neither read nor set it.
+   * The override with the bucket and prefix of the object store that a broker has last reported,
+   * after a hash of its endpoint and a space. It is no {@link Setting}, so clients can neither read
+   * nor set it.
    */
   public static final String STORE_LOCATION_KEY = "internal.remote.location";
 

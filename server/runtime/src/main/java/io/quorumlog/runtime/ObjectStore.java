@@ -20,6 +20,9 @@ public interface ObjectStore {
    */
   record Page(List<String> names, @Nullable String nextToken) {}
 
+  /** Returns the address of the server. */
+  String getEndpoint();
+
   String getBucketName();
 
   /** Returns what precedes each key in the bucket. It is empty or ends with a slash. */

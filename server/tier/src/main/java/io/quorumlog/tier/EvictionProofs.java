@@ -55,6 +55,9 @@ final class EvictionProofs {
   /** The objects that could not be read for a comparison. */
   private final Set<RemoteObject> unreadableObjects = new HashSet<>();
 
+  /** The objects of earlier leaders that differ from the log only by their compaction. */
+  private final Set<RemoteObject> recompactedObjects = new HashSet<>();
+
   /** The reads in a row that have failed, at most one in each sweep. */
   private int readFailureCount;
 
@@ -80,6 +83,7 @@ final class EvictionProofs {
   void removeObsoleteProofs(List<Span> evictable) {
     proofs.keySet().removeIf(object -> object.endOffset() <= log.getStartOffset());
     unreadableObjects.removeIf(object -> object.endOffset() <= log.getStartOffset());
+    recompactedObjects.removeIf(object -> object.endOffset() <= log.getStartOffset());
     long evictableOffset = getEndOffset(evictable);
     proofs.replaceAll(
         (object, proof) ->
@@ -132,17 +136,8 @@ final class EvictionProofs {
     if (object == null || !ownership.mayDelete()) {
       return false;
     }
-    // The marker of an earlier leader may still arrive, and reject these in favor of the object.
-    List<RemoteObject> earlierObjects =
-        evictable.stream()
-            .filter(span -> span.startOffset() < object.endOffset())
-            .filter(span -> span.endOffset() > object.startOffset())
-            .map(Span::object)
-            .filter(other -> other.uploaderEpoch() <= object.uploaderEpoch())
-            .filter(other -> other.uploaderEpoch() < partition.getLeaderEpoch())
-            .toList();
-    if (!earlierObjects.isEmpty()) {
-      catalog.supersedeObjects(earlierObjects);
+    // The marker of an earlier leader may still arrive, and reject those in favor of the object.
+    if (supersedeEarlierObjects(object, evictable)) {
       return false;
     }
     var marker =
@@ -163,6 +158,22 @@ final class EvictionProofs {
     return true;
   }
 
+  /** Has those of {@code spans} uploaded again that overlap {@code object} and are not later. */
+  private boolean supersedeEarlierObjects(RemoteObject object, List<Span> spans) {
+    List<RemoteObject> earlierObjects =
+        spans.stream()
+            .filter(span -> span.startOffset() < object.endOffset())
+            .filter(span -> span.endOffset() > object.startOffset())
+            .map(Span::object)
+            .filter(other -> other.uploaderEpoch() <= object.uploaderEpoch())
+            .filter(other -> other.uploaderEpoch() < partition.getLeaderEpoch())
+            .toList();
+    if (!earlierObjects.isEmpty()) {
+      catalog.supersedeObjects(earlierObjects);
+    }
+    return !earlierObjects.isEmpty();
+  }
+
   private long getEndOffset(List<Span> spans) {
     return spans.isEmpty() ? 0 : spans.getLast().endOffset();
   }
@@ -180,7 +191,8 @@ final class EvictionProofs {
 
   /**
    * Returns the objects that a later leader could serve, although they may differ from the log.
-   * Without rejection markers, it has to avoid unreadable and outdated ones by itself.
+   * Without rejection markers, it has to avoid unreadable and outdated ones by itself, and prefers
+   * the later upload to one with another compaction.
    */
   private Stream<RemoteObject> streamConflicts() {
     return catalog
@@ -189,7 +201,9 @@ final class EvictionProofs {
         .filter(
             object ->
                 environment.hasTierProofs()
-                    || !(unreadableObjects.contains(object) || catalog.predatesHorizon(object)));
+                    || !(unreadableObjects.contains(object)
+                        || recompactedObjects.contains(object)
+                        || catalog.predatesHorizon(object)));
   }
 
   private Stream<RemoteObject> streamRejectableObjects(long maxEndOffset) {
@@ -266,6 +280,7 @@ final class EvictionProofs {
               result -> {
                 switch (result) {
                   case EQUAL -> recordReadBack(object, readNanos);
+                  case COMPACTED_DIFFERENTLY -> recordOtherCompaction(object);
                   case DIFFERENT -> recordDifference(object);
                   case UNKNOWN -> {}
                 }
@@ -285,10 +300,18 @@ final class EvictionProofs {
     }
   }
 
+  private void recordOtherCompaction(RemoteObject object) {
+    if (object.uploaderEpoch() < partition.getLeaderEpoch()) {
+      recompactedObjects.add(object);
+    }
+    recordDifference(object);
+    var _ = supersedeEarlierObjects(object, catalog.listSpansFrom(log.getStartOffset()));
+  }
+
   private void recordDifference(RemoteObject object) {
     unreadableObjects.remove(object);
     catalog.recordDifference(object);
-    if (mayReject(object)) {
+    if (mayReject(object) || recompactedObjects.contains(object)) {
       LOG.info(
           "Object {}{} differs from partition {}, as after a compaction or a restore. Its offsets are uploaded again",
           partition.getPrefix(),

@@ -5,7 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
-import io.quorumlog.storage.ReadableLog;
+import io.quorumlog.storage.PartitionLog;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,6 +22,8 @@ final class ObjectComparison {
 
   enum Result {
     EQUAL,
+    /** The batches differ, but by all evidence only because each replica compacts on its own. */
+    COMPACTED_DIFFERENTLY,
     DIFFERENT,
     /** The local batches were unreadable, or have changed meanwhile. */
     UNKNOWN
@@ -30,7 +32,7 @@ final class ObjectComparison {
   private record AbortedRange(long producerId, long firstOffset, long markerOffset) {}
 
   private final TieredPartition partition;
-  private final ReadableLog log;
+  private final PartitionLog log;
   private final RemoteObject object;
   private final ObjectIndex index;
   private final ByteBuf remainingBatches;
@@ -78,31 +80,78 @@ final class ObjectComparison {
     }
     int sizeBytes = slice.getSizeBytes();
     long endOffset = slice.getEndOffset();
-    ByteBuf localBatches = Unpooled.buffer(sizeBytes);
-    slice.writeTo(localBatches);
-    slice.release();
-    if (!partition.isLeading()
-        || log.getStartOffset() > fromOffset
-        || log.getTombstoneHorizon() != tombstoneHorizon) {
+    ByteBuf localBatches = copyBatches(slice);
+    if (hasLogChanged()) {
       callback.accept(Result.UNKNOWN);
     } else if (sizeBytes == 0
         || sizeBytes > remainingBatches.readableBytes()
         || !localBatches.equals(remainingBatches.readSlice(sizeBytes))) {
-      callback.accept(Result.DIFFERENT);
+      log.readFromDisk(
+          object.endOffset() - 1,
+          log.getStableOffset(),
+          /* maxBytes= */ 1,
+          this::explainDifference);
     } else if (remainingBatches.isReadable()) {
       readBatches(endOffset);
     } else {
       callback.accept(
-          selectRanges(index.abortedTransactions())
-                  .equals(selectRanges(log.listAbortedTransactions(fromOffset, object.endOffset())))
+          hasEqualAborts(fromOffset)
               ? Result.EQUAL
+              : hasEqualAbortsAboveHorizons() ? Result.COMPACTED_DIFFERENTLY : Result.DIFFERENT);
+    }
+  }
+
+  /** An equal last batch shows the same history, unless compaction has changed it too. */
+  private void explainDifference(@Nullable LogSlice lastBatch) {
+    if (lastBatch == null) {
+      callback.accept(Result.UNKNOWN);
+      return;
+    }
+    ByteBuf batch = copyBatches(lastBatch);
+    boolean hasSameHistory =
+        object.lastBatchChecksum() == RemoteObject.COMPACTED_BATCH_CHECKSUM
+            || object.endOffset() <= log.getCompactedOffset()
+            || (batch.isReadable() && batch.getInt(BatchHeader.CRC) == object.lastBatchChecksum());
+    if (hasLogChanged()) {
+      callback.accept(Result.UNKNOWN);
+    } else {
+      callback.accept(
+          hasSameHistory && hasEqualAbortsAboveHorizons()
+              ? Result.COMPACTED_DIFFERENTLY
               : Result.DIFFERENT);
     }
   }
 
-  private Set<AbortedRange> selectRanges(List<AbortedTransaction> transactions) {
+  private static ByteBuf copyBatches(LogSlice slice) {
+    ByteBuf batches = Unpooled.buffer(slice.getSizeBytes());
+    slice.writeTo(batches);
+    slice.release();
+    return batches;
+  }
+
+  private boolean hasLogChanged() {
+    return !partition.isLeading()
+        || log.getStartOffset() > fromOffset
+        || log.getTombstoneHorizon() != tombstoneHorizon;
+  }
+
+  /** A log forgets the transactions whose markers lie below its tombstone horizon. */
+  private boolean hasEqualAbortsAboveHorizons() {
+    return hasEqualAborts(
+        Math.max(fromOffset, Math.max(tombstoneHorizon, object.tombstoneHorizon())));
+  }
+
+  private boolean hasEqualAborts(long minMarkerOffset) {
+    return selectRanges(index.abortedTransactions(), minMarkerOffset)
+        .equals(
+            selectRanges(
+                log.listAbortedTransactions(fromOffset, object.endOffset()), minMarkerOffset));
+  }
+
+  private Set<AbortedRange> selectRanges(
+      List<AbortedTransaction> transactions, long minMarkerOffset) {
     return transactions.stream()
-        .filter(aborted -> aborted.markerOffset() >= fromOffset)
+        .filter(aborted -> aborted.markerOffset() >= minMarkerOffset)
         .map(
             aborted ->
                 new AbortedRange(

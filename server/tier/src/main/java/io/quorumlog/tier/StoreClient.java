@@ -91,6 +91,10 @@ final class StoreClient {
     return store.getKeyPrefix();
   }
 
+  String getEndpoint() {
+    return store.getEndpoint();
+  }
+
   /** Returns the bucket and the key prefix. */
   String getLocation() {
     return store.getBucketName() + "/" + getKeyPrefix();

@@ -7,9 +7,12 @@ import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.protocol.admin.AdminRequest;
-import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +33,14 @@ final class StoreLocation {
   private final StoreClient client;
   private final int brokerId;
   private final LogThrottle errorThrottle = new LogThrottle();
+
+  /** A hash of the endpoint, a space and the location. */
+  private final String report;
+
   private boolean isReporting;
+
+  /** Whether most nodes have reported one other endpoint, as of the last check. */
+  private boolean hasOutvotedEndpoint;
 
   /** False for another server's bucket of the same name. */
   private boolean hasClusterObjects;
@@ -39,17 +49,23 @@ final class StoreLocation {
     this.environment = environment;
     this.client = client;
     this.brokerId = environment.settings().get(NodeSettings.NODE_ID);
+    this.report =
+        UUID.nameUUIDFromBytes(client.getEndpoint().getBytes(StandardCharsets.UTF_8))
+            + " "
+            + client.getLocation();
   }
 
   /** Returns whether this broker uses the cluster's location, or the metadata cannot record one. */
   boolean isAccepted() {
     return !environment.hasTierProofs()
-        || (hasClusterObjects && isOwnLocation(BrokerConfigs.STORE_LOCATION));
+        || (hasClusterObjects
+            && !hasOutvotedEndpoint
+            && isOwnLocation(BrokerConfigs.STORE_LOCATION));
   }
 
   /** Requires that the broker is registered. */
   void reportLocation() {
-    if (environment.hasTierProofs() && !isReporting && !isOwnLocation(brokerId)) {
+    if (environment.hasTierProofs() && !isReporting && !report.equals(findReport(brokerId))) {
       isReporting = true;
       storeLocation(brokerId, () -> isReporting = false);
     }
@@ -57,8 +73,12 @@ final class StoreLocation {
 
   /** Records this broker's location if that is due, and reports {@link #isAccepted}. */
   void checkLocation(Consumer<Boolean> callback) {
+    hasOutvotedEndpoint = environment.hasTierProofs() && isEndpointOutvoted();
     if (isAccepted()) {
       callback.accept(true);
+    } else if (hasOutvotedEndpoint) {
+      logRefusal("most nodes report another endpoint, bucket or prefix");
+      callback.accept(false);
     } else if (!isOwnLocation(BrokerConfigs.STORE_LOCATION) && !hasMajority()) {
       if (isOwnLocation(brokerId)) {
         logRefusal("most brokers report no object store or another one");
@@ -108,23 +128,43 @@ final class StoreLocation {
     environment
         .session()
         .sendAdminRequest(
-            AdminRequest.CODEC.encodeToBytes(
-                new AdminRequest.SetStoreLocation(configId, client.getLocation())),
+            AdminRequest.CODEC.encodeToBytes(new AdminRequest.SetStoreLocation(configId, report)),
             TierSweep.BARRIER_TIMEOUT_NANOS,
             _ -> onComplete.run());
   }
 
-  /** A stopped broker counts with its last report, so that an outage makes no majority. */
   private boolean hasMajority() {
-    List<Integer> countedIds = new ArrayList<>();
-    for (BrokerRegistration broker : getImage().getBrokers()) {
-      if (broker.state() == BrokerRegistration.State.ACTIVE
-          || findLocation(broker.brokerId()) != null) {
-        countedIds.add(broker.brokerId());
-      }
-    }
-    return 2 * BrokerIds.countNodes(countedIds.stream().filter(this::isOwnLocation).toList())
-        > BrokerIds.countNodes(countedIds);
+    List<Integer> countedIds = listCountedBrokers();
+    return isMajority(countedIds.stream().filter(this::isOwnLocation).toList(), countedIds);
+  }
+
+  /**
+   * After a move to another server, the former one still has the cluster's objects under the same
+   * names. No endpoint is recorded, because each node may have a gateway of its own.
+   */
+  private boolean isEndpointOutvoted() {
+    List<Integer> countedIds = listCountedBrokers();
+    return countedIds.stream()
+        .collect(Collectors.groupingBy(id -> Objects.requireNonNullElse(findReport(id), report)))
+        .entrySet()
+        .stream()
+        .anyMatch(
+            group -> !group.getKey().equals(report) && isMajority(group.getValue(), countedIds));
+  }
+
+  private static boolean isMajority(List<Integer> brokerIds, List<Integer> countedIds) {
+    return 2 * BrokerIds.countNodes(brokerIds) > BrokerIds.countNodes(countedIds);
+  }
+
+  /** A stopped broker counts with its last report, so that an outage makes no majority. */
+  private List<Integer> listCountedBrokers() {
+    return getImage().getBrokers().stream()
+        .filter(
+            broker ->
+                broker.state() == BrokerRegistration.State.ACTIVE
+                    || findReport(broker.brokerId()) != null)
+        .map(BrokerRegistration::brokerId)
+        .toList();
   }
 
   private boolean isOwnLocation(int configId) {
@@ -132,6 +172,11 @@ final class StoreLocation {
   }
 
   private @Nullable String findLocation(int configId) {
+    String stored = findReport(configId);
+    return stored == null ? null : stored.substring(stored.indexOf(' ') + 1);
+  }
+
+  private @Nullable String findReport(int configId) {
     return getImage()
         .getBrokerConfigs()
         .getOverrides(configId)

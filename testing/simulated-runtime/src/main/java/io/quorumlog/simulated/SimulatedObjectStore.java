@@ -56,6 +56,7 @@ public final class SimulatedObjectStore {
   private BiPredicate<Operation, String> holdFilter = (_, _) -> false;
   private Runnable deletionListener = () -> {};
   private double faultProbability;
+  private String endpoint = "store";
   private String bucketName = "records";
 
   public SimulatedObjectStore(Simulator simulator) {
@@ -66,6 +67,10 @@ public final class SimulatedObjectStore {
   /** Returns a client whose callbacks run on {@code loop}. */
   public ObjectStore connectClient(EventLoop loop) {
     return new Client(loop);
+  }
+
+  public void setEndpoint(String endpoint) {
+    this.endpoint = endpoint;
   }
 
   /** Acts like a copy of all objects to another bucket, which every client then uses. */
@@ -170,6 +175,11 @@ public final class SimulatedObjectStore {
 
     Client(EventLoop loop) {
       this.loop = loop;
+    }
+
+    @Override
+    public String getEndpoint() {
+      return endpoint;
     }
 
     @Override

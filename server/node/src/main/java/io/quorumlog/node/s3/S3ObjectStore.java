@@ -61,6 +61,11 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public String getEndpoint() {
+    return config.endpoint().toString();
+  }
+
+  @Override
   public String getBucketName() {
     return config.bucket();
   }

@@ -153,17 +153,20 @@ public final class EvictionInvariant {
     if (evictedOffset >= log.getStartOffset()) {
       return;
     }
-    for (RemoteLog.StoredObject object : remote.listUsableObjects(log)) {
+    List<RemoteLog.StoredObject> objects = remote.listUsableObjects(log);
+    for (RemoteLog.StoredObject object : objects) {
       long fromOffset = Math.max(evictedOffset, object.startOffset());
       long toOffset = Math.min(log.getStartOffset(), remote.findServedEndOffset(object));
-      // Without rejection markers, later leaders avoid such an object by their own horizon.
-      boolean isOutdated =
-          object.tombstoneHorizon() < copy.tombstoneHorizon
-              && cluster.getImage().getFeatures().level() < FeatureLevels.TIER_PROOFS;
+      // Without rejection markers, later leaders avoid such objects by their horizon and epoch.
+      boolean hasMarkers = cluster.getImage().getFeatures().level() >= FeatureLevels.TIER_PROOFS;
+      boolean isOutdated = !hasMarkers && object.tombstoneHorizon() < copy.tombstoneHorizon;
       if (fromOffset >= toOffset || isOutdated) {
         continue;
       }
-      long copiedOffset = Math.clamp(copy.endOffset, fromOffset, toOffset);
+      long copiedOffset =
+          !hasMarkers && isOutranked(object, fromOffset, objects)
+              ? fromOffset
+              : Math.clamp(copy.endOffset, fromOffset, toOffset);
       checkEquality(
           object,
           "batches",
@@ -175,6 +178,13 @@ public final class EvictionInvariant {
           listMarkerOffsets(remote.readAbortedTransactions(object), fromOffset, toOffset),
           listMarkerOffsets(aborted, fromOffset, toOffset));
     }
+  }
+
+  private static boolean isOutranked(
+      RemoteLog.StoredObject object, long offset, List<RemoteLog.StoredObject> objects) {
+    return objects.stream()
+        .filter(other -> other.startOffset() <= offset && offset < other.endOffset())
+        .anyMatch(other -> other.uploaderEpoch() > object.uploaderEpoch());
   }
 
   private static void checkEquality(

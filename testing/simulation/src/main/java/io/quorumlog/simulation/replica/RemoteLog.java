@@ -29,6 +29,7 @@ public record RemoteLog(SimulatedObjectStore store, String prefix) {
       long startOffset,
       long endOffset,
       int lastEpoch,
+      int uploaderEpoch,
       long tombstoneHorizon,
       int batchBytes) {}
 
@@ -75,6 +76,7 @@ public record RemoteLog(SimulatedObjectStore store, String prefix) {
                   Long.parseLong(fields[0]),
                   Long.parseLong(fields[1]),
                   Integer.parseInt(fields[2]),
+                  Integer.parseInt(fields[3]),
                   Long.parseLong(fields[6]),
                   Integer.parseInt(fields[7]));
             })

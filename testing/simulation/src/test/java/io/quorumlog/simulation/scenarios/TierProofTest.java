@@ -138,9 +138,10 @@ class TierProofTest {
     assertThat(tier.listOffset(-2).getResult()).isEqualTo(expiresByAge ? 4 : 0);
   }
 
-  @Test
-  void keepsLastValuesThatCompactionAfterBackupHasRemoved() {
-    startCluster(new TierScenario());
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.TIER_PROOFS - 1, FeatureLevels.TIER_PROOFS})
+  void keepsLastValuesThatCompactionAfterBackupHasRemoved(int featureLevel) {
+    startCluster(TierScenario.createAtLevel(featureLevel));
     scenario.produceValues(createKeyedValues(IntStream.range(0, 12), "old"));
     List<String> keys = readCommittedKeys();
     Runnable restoreBackup = backUpNodes();
@@ -240,6 +241,18 @@ class TierProofTest {
     tier.recovery.deleteRecordsBefore(4);
 
     checkWrongStore(bucketName, new ArrayList<>());
+  }
+
+  @Test
+  void evictsNothingToFormerServerWithSameBucket() {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    List<String> values = new ArrayList<>(tier.produceRemoteValues("first", 4));
+    var formerStore = new SimulatedObjectStore(scenario.simulator);
+    formerStore.setEndpoint("former");
+    formerStore.getObjects().putAll(tier.store.getObjects());
+
+    checkWrongStore(formerStore, values);
   }
 
   @Test
@@ -370,6 +383,10 @@ class TierProofTest {
   private void checkWrongStore(String bucketName, List<String> values) {
     var wrongStore = new SimulatedObjectStore(scenario.simulator);
     wrongStore.setBucketName(bucketName);
+    checkWrongStore(wrongStore, values);
+  }
+
+  private void checkWrongStore(SimulatedObjectStore wrongStore, List<String> values) {
     restartSecondBroker(wrongStore);
     tier.moveReplicas(2, 1, 3);
     tier.enableTier();
