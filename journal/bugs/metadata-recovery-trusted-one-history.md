@@ -10,6 +10,7 @@ log with the highest Raft epoch is the one that lacks the most. `recover-metadat
 | The empty disk of a recently added broker was elected beside an intact replica | The base image had no registration for either, so the election neither checked the disk nor waited |
 | A restored topic got an outdated `retention.ms`, which deleted records | The inventory with the lowest node id won. A topic that the base image had kept its outdated retention too |
 | A former leader with one uncommitted record undid a DeleteRecords | A longer log was preferred whatever its start offset |
+| After the first fix, a replica that had missed the deletion of records in the object store still led | Inventories and elections compared local start offsets. Both now use the earliest offset |
 
 **Fix.** `MetadataHistories` finds the latest inventory of each history, and every decision reads all of them.
 

@@ -49,6 +49,7 @@ public interface LocalReplicas {
    *
    * @param caughtUpEpoch the last leader epoch whose start the log has durably reached, or -1
    * @param lastEpoch the leader epoch of the last batch, or -1
+   * @param startOffset the earliest offset, which a deletion raises and an eviction does not
    * @param damaged whether records that this replica synced may be missing or unreadable
    * @param hasUnreadableTail whether a follower could not copy the records above {@code
    *     highWatermark} while this replica led

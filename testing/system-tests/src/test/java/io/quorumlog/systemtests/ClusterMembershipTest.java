@@ -6,8 +6,11 @@ import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.launcher.ClusterDirectory;
 import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.FreePorts;
+import io.quorumlog.operations.ConnectionOptions;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +38,11 @@ class ClusterMembershipTest {
             "controller 9001 supports 6 to %d; broker 1 supports 6 to %d"
                 .formatted(FeatureLevels.LATEST, FeatureLevels.LATEST));
 
+    runCluster("add-node --role controller --id 9002").getSuccessfulOutput();
+    try (Admin admin = ConnectionOptions.connectTo("127.0.0.1:" + basePort)) {
+      admin.removeRaftVoter(9002, Uuid.ZERO_UUID).all().get();
+    }
+    runCluster("status").assertFailsWith("Controller 9002 is no voter");
     runCluster("add-node --role controller --id 9002").getSuccessfulOutput();
     runCluster("remove-node 9001").getSuccessfulOutput();
     runCluster("remove-node 9002").assertFailsWith("A quorum has 1 to 10 voters");

@@ -139,7 +139,7 @@ final class ClusterCommand {
   @Command(
       name = "status",
       description =
-          "Shows each node's state, and why any partition has no leader. The exit status is 0 only if all nodes serve.")
+          "Shows each node's state, and why any partition has no leader. The exit status is 0 only if all nodes serve and all controllers vote.")
   int printStatus(
       @Mixin DirectoryOption option,
       @Option(names = "--json", description = "Prints JSON instead of a table.") boolean json)
@@ -169,7 +169,15 @@ final class ClusterCommand {
     if (leaderless != null && leaderless.partitionCount() > 0) {
       (json ? System.err : System.out).println(leaderless.describeCause());
     }
-    return rows.stream().allMatch(row -> row.state() == NodeState.SERVING) ? 0 : 1;
+    List<Integer> nonVoterIds = LeaderlessProbe.fetchNonVoterIds(directory);
+    for (int nodeId : nonVoterIds) {
+      System.err.printf(
+          "Controller %d is no voter: add it with 'cluster add-node --role controller --id %d', or remove it.%n",
+          nodeId, nodeId);
+    }
+    return nonVoterIds.isEmpty() && rows.stream().allMatch(row -> row.state() == NodeState.SERVING)
+        ? 0
+        : 1;
   }
 
   private static NodeStatus probeNode(

@@ -8,9 +8,12 @@ import io.quorumlog.node.NodeRole;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads from the controllers' dashboards why partitions have no leader. */
+/** Reads from the controllers' dashboards why partitions have no leader, and who votes. */
 public final class LeaderlessProbe {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -19,22 +22,40 @@ public final class LeaderlessProbe {
   /** Returns the view of the running controller with the latest metadata, or null without one. */
   public static @Nullable LeaderlessSummary fetchSummary(ClusterDirectory directory)
       throws IOException {
+    JsonNode view = fetchLatestView(directory);
+    return view == null
+        ? null
+        : JsonFiles.createMapper()
+            .treeToValue(view.path("health").get("leaderless"), LeaderlessSummary.class);
+  }
+
+  /** Returns the controllers of {@code directory} that are known not to be voters. */
+  public static List<Integer> fetchNonVoterIds(ClusterDirectory directory) {
+    JsonNode view = fetchLatestView(directory);
+    Set<Integer> voterIds = new HashSet<>();
+    if (view != null) {
+      view.path("controllers").forEach(voter -> voterIds.add(voter.path("id").asInt()));
+    }
+    return directory.readManifest().listNodes(NodeRole.CONTROLLER).stream()
+        .map(NodeEntry::id)
+        .filter(nodeId -> !voterIds.isEmpty() && !voterIds.contains(nodeId))
+        .toList();
+  }
+
+  private static @Nullable JsonNode fetchLatestView(ClusterDirectory directory) {
     ObjectMapper mapper = JsonFiles.createMapper();
     ClusterProcesses processes = new ClusterProcesses(directory);
     JsonNode latest = null;
     for (NodeEntry node : directory.readManifest().listNodes(NodeRole.CONTROLLER)) {
-      JsonNode health =
-          processes.isRunning(node) ? fetchHealth(mapper, directory, node.id()) : null;
-      if (health != null && (latest == null || getOffset(health) > getOffset(latest))) {
-        latest = health;
+      JsonNode view = processes.isRunning(node) ? fetchView(mapper, directory, node.id()) : null;
+      if (view != null && (latest == null || getOffset(view) > getOffset(latest))) {
+        latest = view;
       }
     }
-    return latest == null
-        ? null
-        : mapper.treeToValue(latest.get("leaderless"), LeaderlessSummary.class);
+    return latest;
   }
 
-  private static @Nullable JsonNode fetchHealth(
+  private static @Nullable JsonNode fetchView(
       ObjectMapper mapper, ClusterDirectory directory, int nodeId) {
     try {
       NodeHttpClient client = NodeHttpClient.findForNode(directory, nodeId);
@@ -43,14 +64,15 @@ public final class LeaderlessProbe {
       }
       try (InputStream body =
           client.openConnection("/dashboard.json?lag=false", TIMEOUT).getInputStream()) {
-        return mapper.readTree(body).get("health");
+        JsonNode view = mapper.readTree(body);
+        return view.hasNonNull("health") ? view : null;
       }
     } catch (IOException _) {
       return null;
     }
   }
 
-  private static long getOffset(JsonNode health) {
-    return health.path("metadataOffset").asLong();
+  private static long getOffset(JsonNode view) {
+    return view.path("health").path("metadataOffset").asLong();
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 /**
  * One broker's log of a partition, without its records.
  *
+ * @param startOffset the earliest offset, which a deletion raises and an eviction does not
  * @param epochEnds the end offset of each leader epoch that has a batch, oldest first
  */
 public record LogInventory(

@@ -75,7 +75,7 @@ public record NodeInventory(
                   new LogInventory(
                       log.partitionId(),
                       log.caughtUpEpoch(),
-                      log.startOffset(),
+                      logs.getEarliestOffset(log.partitionId()),
                       log.endOffset(),
                       logs.listEpochEnds(log.partitionId()),
                       logs.hasDamagedWal() || log.damage() != PartitionLog.Damage.NONE))

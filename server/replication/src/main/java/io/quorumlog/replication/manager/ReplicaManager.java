@@ -271,7 +271,7 @@ public final class ReplicaManager implements Replicas {
     return new ReplicaPosition(
         log.getCaughtUpEpoch(),
         log.getLastEpoch(),
-        log.getStartOffset(),
+        log.getEarliestOffset(),
         log.getHighWatermark(),
         log.getEndOffset(),
         log.hasLostTail() || log.hasUnreadableRange() || log.needsSnapshot(),

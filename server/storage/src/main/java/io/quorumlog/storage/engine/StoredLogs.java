@@ -155,6 +155,13 @@ public final class StoredLogs implements Closeable {
   }
 
   /**
+   * Returns the first offset that clients see of a listed log, which may be in the object store.
+   */
+  public long getEarliestOffset(PartitionId partitionId) {
+    return Objects.requireNonNull(state.logs.get(partitionId)).getEarliestOffset();
+  }
+
+  /**
    * Passes each readable batch of a listed log that ends above {@code fromOffset} to {@code
    * visitor}, until that returns false.
    */

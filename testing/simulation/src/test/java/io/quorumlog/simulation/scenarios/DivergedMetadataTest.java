@@ -18,6 +18,7 @@ import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -164,6 +165,28 @@ class DivergedMetadataTest {
     scenario.startStoppedNodes();
     scenario.waitUntilConverged();
     assertThat(recovery.readStartOffset().getResult()).isEqualTo(1);
+  }
+
+  @Test
+  void electsNoReplicaThatMissedDeletionOfRemoteRecords() throws IOException {
+    var tier = new TierScenario();
+    tier.enableTier();
+    tier.produceRemoteValues("value", 12);
+    var loss = new MetadataLoss(tier.scenario);
+    tier.scenario.runForMillis(2000);
+    tier.scenario.crashAndFence(1);
+    tier.recovery.deleteRecordsBefore(6);
+    loss.emptyControllers();
+
+    loss.recoverMetadata(Set.of());
+    loss.startControllers();
+    tier.scenario.startBrokers(1);
+    tier.recovery.waitUntilServingClients(1);
+
+    tier.scenario.assertStaysLeaderless();
+    tier.scenario.startStoppedNodes();
+    tier.scenario.waitUntilConverged();
+    assertThat(tier.listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP).getResult()).isEqualTo(6);
   }
 
   /** Follows "Restore in place" in docs/backup.md. */
