@@ -10,6 +10,9 @@ that bypassed `KeyCollisionGuard`'s presized table.
 
 **Fix.** Both handlers use `ResponseTables`. `ErrorResponses` wraps the decoded request without decoding it again, and itself builds the refusals of the four APIs for which Kafka uses a hash table.
 
-**Cost.** None measured.
+A second model-run test then stalled the event loop for 50 s with 25,000 colliding names in a Fetch, and a worker with DescribeConfigs. A `HashMap` searches colliding keys linearly unless they are `Comparable`, so the keys that
+requests build from topic names now are. `RequestCostTest` had missed it: 4,000 keys stayed within its slack, and its consecutive partition indexes broke the collisions.
+
+**Cost.** Not measured.
 
 **Test.** `RequestCostTest`.

@@ -38,8 +38,11 @@ class RequestCostTest {
   private static final int SMALL_COUNT = 1000;
   private static final int LARGE_COUNT = 4 * SMALL_COUNT;
 
-  /** Linear costs grow by 4, and quadratic ones by 16. */
-  private static final int MAX_GROWTH = 7;
+  /** A quadratic search of a {@code HashMap} needs this many keys to exceed the slack. */
+  private static final int LARGE_COLLIDING_COUNT = 16 * SMALL_COUNT;
+
+  /** Costs may grow by this much more than the request. */
+  private static final double MAX_EXCESS_GROWTH = 1.75;
 
   /** Covers the cluster's periodic work, and the first use of a worker. */
   private static final long ALLOCATION_SLACK_BYTES = 24 << 20;
@@ -193,6 +196,7 @@ class RequestCostTest {
 
     compareCosts(
         "DescribeTransactions",
+        LARGE_COUNT,
         elementCount -> {
           startTransaction();
           for (int index = 0; index < elementCount / 2; index++) {
@@ -215,6 +219,7 @@ class RequestCostTest {
       for (Keys keys : Keys.values()) {
         compareCosts(
             request + " with " + keys + " keys",
+            keys == Keys.COLLIDING ? LARGE_COLLIDING_COUNT : LARGE_COUNT,
             elementCount -> {
               values.put("group_id", "group-" + requestCount++);
               preparation.run();
@@ -266,11 +271,12 @@ class RequestCostTest {
     }
   }
 
-  private void compareCosts(String description, IntFunction<Cost> measurement) {
+  private void compareCosts(String description, int largeCount, IntFunction<Cost> measurement) {
     Cost small = measurement.apply(SMALL_COUNT);
-    Cost large = measurement.apply(LARGE_COUNT);
-    if (large.allocatedBytes > MAX_GROWTH * small.allocatedBytes + ALLOCATION_SLACK_BYTES
-        || large.cpuNanos > MAX_GROWTH * small.cpuNanos + CPU_SLACK_NANOS) {
+    Cost large = measurement.apply(largeCount);
+    double maxGrowth = MAX_EXCESS_GROWTH * largeCount / SMALL_COUNT;
+    if (large.allocatedBytes > maxGrowth * small.allocatedBytes + ALLOCATION_SLACK_BYTES
+        || large.cpuNanos > maxGrowth * small.cpuNanos + CPU_SLACK_NANOS) {
       violations.add("%s: %s grows to %s".formatted(description, small, large));
     }
   }

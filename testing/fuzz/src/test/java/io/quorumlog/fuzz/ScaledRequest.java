@@ -22,7 +22,10 @@ import org.apache.kafka.common.protocol.types.Type;
  * @param arrayPath the field names that lead to that array, each after a dot
  */
 record ScaledRequest(ApiKeys apiKey, short version, String arrayPath) {
-  /** The keys of the array's elements. Those of the arrays inside it are always consecutive. */
+  /**
+   * The keys of the array's elements. Those of the arrays inside it are consecutive, or equal if
+   * they would break a collision.
+   */
   enum Keys {
     REPEATED,
     CONSECUTIVE,
@@ -42,10 +45,10 @@ record ScaledRequest(ApiKeys apiKey, short version, String arrayPath) {
     return paths.stream().map(path -> new ScaledRequest(apiKey, version, path)).toList();
   }
 
-  /** Returns one of 4,096 valid names that have the same hash code. */
+  /** Returns one of 16,384 valid names that have the same hash code. */
   static String createCollidingName(int index) {
     var name = new StringBuilder();
-    for (int bit = 0; bit < 12; bit++) {
+    for (int bit = 0; bit < 14; bit++) {
       name.append((index >> bit & 1) == 0 ? "Aa" : "BB");
     }
     return name.toString();
@@ -133,7 +136,11 @@ record ScaledRequest(ApiKeys apiKey, short version, String arrayPath) {
         }
       } else if (path.startsWith(arrayPath + ".")) {
         writeLength(1, false);
-        writeValue(path, elementType, Keys.CONSECUTIVE, outerIndex);
+        writeValue(
+            path,
+            elementType,
+            scaledKeys == Keys.COLLIDING ? Keys.REPEATED : Keys.CONSECUTIVE,
+            outerIndex);
       } else if (arrayPath.startsWith(path + ".")) {
         writeLength(1, false);
         writeValue(path, elementType, null, 0);

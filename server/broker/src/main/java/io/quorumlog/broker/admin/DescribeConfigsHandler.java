@@ -106,14 +106,14 @@ final class DescribeConfigsHandler {
   /** Returns each resource once, with the union of its keys. An empty list selects all keys. */
   private static Collection<DescribeConfigsResource> mergeResources(
       List<DescribeConfigsResource> resources) {
-    record ResourceKey(byte type, String name) {}
-    Map<ResourceKey, DescribeConfigsResource> resourcesByKey = new LinkedHashMap<>();
+    // Unlike a record, a string has an order, which keeps the search of colliding keys logarithmic.
+    Map<String, DescribeConfigsResource> resourcesByKey = new LinkedHashMap<>();
     for (DescribeConfigsResource resource : resources) {
       List<String> keys =
           resource.configurationKeys() == null ? List.of() : resource.configurationKeys();
       DescribeConfigsResource previous =
           resourcesByKey.putIfAbsent(
-              new ResourceKey(resource.resourceType(), resource.resourceName()),
+              resource.resourceType() + ":" + resource.resourceName(),
               resource.duplicate().setConfigurationKeys(new ArrayList<>(keys)));
       if (previous != null && keys.isEmpty()) {
         previous.configurationKeys().clear();

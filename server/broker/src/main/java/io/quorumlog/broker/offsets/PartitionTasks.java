@@ -10,6 +10,7 @@ import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +41,16 @@ final class PartitionTasks extends Deadlines.Entry {
     void runOnLeader(Replica leader, Consumer<Errors> onComplete);
   }
 
-  private record TargetKey(String topicName, int partitionIndex) {}
+  private record TargetKey(String topicName, int partitionIndex) implements Comparable<TargetKey> {
+    private static final Comparator<TargetKey> ORDER =
+        Comparator.comparing(TargetKey::topicName).thenComparingInt(TargetKey::partitionIndex);
+
+    /** Keeps a hash table's search among colliding keys logarithmic. */
+    @Override
+    public int compareTo(TargetKey other) {
+      return ORDER.compare(this, other);
+    }
+  }
 
   private record Item(
       TargetKey target, int expectedLeaderEpoch, Consumer<Short> errorCodeSetter, Task task) {}

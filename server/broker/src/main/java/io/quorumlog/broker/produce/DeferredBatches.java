@@ -14,6 +14,7 @@ import io.quorumlog.runtime.SliceScheduler;
 import io.quorumlog.storage.LogStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,9 +49,18 @@ final class DeferredBatches {
   /** Appending this many charged bytes is at most one unit of {@link SliceScheduler}. */
   private static final int BYTES_PER_UNIT = 64;
 
-  private record QueueKey(String topicName, int partitionIndex) {
+  private record QueueKey(String topicName, int partitionIndex) implements Comparable<QueueKey> {
+    private static final Comparator<QueueKey> ORDER =
+        Comparator.comparing(QueueKey::topicName).thenComparingInt(QueueKey::partitionIndex);
+
     QueueKey(PartitionAppend append) {
       this(append.topicName, append.partitionIndex);
+    }
+
+    /** Keeps a hash table's search among colliding keys logarithmic. */
+    @Override
+    public int compareTo(QueueKey other) {
+      return ORDER.compare(this, other);
     }
   }
 
