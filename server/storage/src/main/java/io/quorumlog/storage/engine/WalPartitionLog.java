@@ -712,9 +712,12 @@ final class WalPartitionLog implements PartitionLog {
     return extents.stream().filter(extent -> extent.firstCheckpoint() < 0).toList();
   }
 
+  /** Tombstones that have a time were agreed before they got it. */
   private boolean canDateTombstones(CompactionPolicy topicPolicy) {
     return state.tombstones.needsDating(topicPolicy.maxNowMillis())
-        && state.tombstones.pendingOffset() <= topicPolicy.agreedOffset();
+        && (state.tombstones.isUndated()
+            ? state.tombstones.pendingOffset() <= topicPolicy.agreedOffset()
+            : !topicPolicy.equals(CompactionPolicy.DISABLED));
   }
 
   private void markUnreadable(OffsetRange range, String cause) {

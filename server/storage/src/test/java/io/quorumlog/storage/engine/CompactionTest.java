@@ -216,7 +216,18 @@ class CompactionTest {
     for (long nowMillis = 10_000; nowMillis < 140_000; nowMillis += 1000) {
       long maxNowMillis = nowMillis < 70_000 ? nowMillis + 1_000_000_000_000L : nowMillis;
       var policy =
-          new CompactionPolicy(maxNowMillis, Long.MAX_VALUE, Long.MIN_VALUE, nowMillis - 4000, 0);
+          new CompactionPolicy(
+              maxNowMillis,
+              Long.MAX_VALUE,
+              Long.MIN_VALUE,
+              nowMillis - 4000,
+              0,
+              Long.MAX_VALUE,
+              Long.MAX_VALUE,
+              0,
+              /* agreedOffset= */ harness.openLog(0).getUndatedTombstoneOffset(),
+              true);
+      assertThat(harness.openLog(0).isCompactionDue(CompactionPolicy.DISABLED)).isFalse();
       if (harness.openLog(0).isCompactionDue(policy)) {
         harness.openLog(0).requestCompaction(policy);
       }
