@@ -269,6 +269,12 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
+  public boolean admitOversizedResponse(int sizeBytes, Runnable onAdmitted) {
+    return !isConnected()
+        || connection.getOversizedResponses().admitOrEnqueue(this, sizeBytes, onAdmitted);
+  }
+
+  @Override
   public boolean chargeMemory(long sizeBytes) {
     if (!completed && isConnected()) {
       connection.chargeRequest(this, sizeBytes);

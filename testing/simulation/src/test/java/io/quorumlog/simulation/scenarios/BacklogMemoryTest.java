@@ -114,6 +114,46 @@ class BacklogMemoryTest {
   }
 
   @Test
+  void servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory() {
+    builder.setting("log.read.cache.bytes", 4 << 20);
+    writeBacklog(1, 900_000);
+    cluster.getBroker(1).getMachine().setSendDelay(Duration.ofMillis(200));
+
+    var fetches =
+        IntStream.range(0, 12)
+            .mapToObj(
+                _ ->
+                    startFetch(
+                        cluster.createClient(Duration.ofSeconds(10)), createFetch(0, LIMIT_BYTES)))
+            .toList();
+
+    for (var fetch : fetches) {
+      var result = fetch.waitForResult().getResult().responses().getFirst().partitions().getFirst();
+      assertThat(result.records().sizeInBytes()).isGreaterThan(900_000);
+    }
+    assertThat(simulator.getEventCount("protocol.memory_limit")).isZero();
+  }
+
+  @Test
+  void waitsOnlyOnceForClientsThatDoNotReadLargeBatches() {
+    writeBacklog(1, repeatSize(4, 900_000));
+    SimulatedClient stalled = cluster.createClient(Duration.ofSeconds(30));
+    stalled.stopReading(1);
+    startFetch(stalled, createFetch(0, LIMIT_BYTES));
+    simulator.runFor(Duration.ofSeconds(1));
+    long startNanos = simulator.getNanos();
+
+    SimulatedClient consumer = cluster.createClient(Duration.ofSeconds(10));
+    for (int offset = 0; offset < 4; offset++) {
+      startFetch(consumer, createFetch(offset, LIMIT_BYTES)).waitForResult().getResult();
+    }
+
+    assertThat(Duration.ofNanos(simulator.getNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(4));
+    assertThat(simulator.getEventCount("protocol.memory_limit")).isOne();
+  }
+
+  @Test
   void releasesBufferedResponseOfClientThatDisconnects() {
     writeBacklog(1, 100_000);
     SimulatedClient client = cluster.createClient(Duration.ofSeconds(1));
