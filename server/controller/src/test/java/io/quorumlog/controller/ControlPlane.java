@@ -109,6 +109,17 @@ final class ControlPlane {
     return findActiveMachine().orElseThrow();
   }
 
+  int getActiveEpoch() {
+    return controllersByIndex
+        .get(controllerMachines.indexOf(getActiveMachine()))
+        .getActiveEpoch()
+        .orElseThrow();
+  }
+
+  int getActiveId() {
+    return FIRST_CONTROLLER_ID + controllerMachines.indexOf(getActiveMachine());
+  }
+
   /** Returns the latest image that any controller has committed. */
   ClusterImage getImage() {
     for (ControllerNode controller : controllersByIndex.values()) {

@@ -1,5 +1,12 @@
 package io.quorumlog.controller;
 
+import java.util.UUID;
+import io.quorumlog.runtime.Service;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.controllerclient.message.ControllerRequest;
+import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
@@ -110,6 +117,32 @@ class IsrProposalTest {
     assertThat(slow.getPartition(shrink.partitionId()).isrMask()).isEqualTo(0b011);
   }
 
+  /** A broker of release 0.8.0 sends all its requests at once, and again on each connection. */
+  @Test
+  void dropsQueuedRequestsOfBrokerThatHasReconnected() {
+    Duration syncLatency = Duration.ofMillis(300);
+    cluster.controllerMachines.forEach(
+        machine -> machine.getDisk().setSyncLatency(syncLatency, syncLatency));
+    var changes =
+        new ControllerRequest.ChangeIsrs(
+            1,
+            cluster.getRegistration(1).brokerEpoch(),
+            List.of(leader.createProposal(partitionId, 1, 2)));
+    EventLoop loop =
+        cluster.simulator.addMachine("sender").start(runtime -> runtime.createEventLoop("main"));
+
+    for (int connectionNumber = 1; connectionNumber <= 4; connectionNumber++) {
+      var origin =
+          new ControllerRequest.Origin(cluster.getActiveEpoch(), new UUID(1, 1), connectionNumber);
+      loop.execute(() -> sendCopies(loop, origin, changes, 5000));
+      cluster.runForMillis(30);
+    }
+    cluster.runForMillis(2000);
+
+    assertThat(cluster.simulator.getEventCount("controller.request_refused")).isZero();
+    assertThat(getIsr()).containsExactly(1, 2);
+  }
+
   @Test
   void refusesProposalOfFollower() {
     IsrProposal proposal = leader.createProposal(partitionId, 2);
@@ -211,6 +244,28 @@ class IsrProposalTest {
     assertThat(otherOutcomes).hasSizeLessThan(otherIds.size());
     cluster.waitUntil(
         "all requests are decided", 1000, () -> otherOutcomes.size() == otherIds.size());
+  }
+
+  private void sendCopies(
+      EventLoop loop, ControllerRequest.Origin origin, ControllerRequest request, int count) {
+    Connection connection =
+        loop.getNetwork()
+            .connect(
+                cluster.getActiveId(),
+                cluster.getActiveMachine().getInternalEndpoint(),
+                Service.CONTROLLER,
+                new ConnectionHandler() {
+                  @Override
+                  public void handleFrame(ByteBuf frame) {}
+
+                  @Override
+                  public void handleClose(CloseReason reason) {}
+                });
+    for (int requestId = 0; requestId < count; requestId++) {
+      connection.sendMessage(
+          ControllerRequest.Envelope.CODEC,
+          new ControllerRequest.Envelope(requestId, origin, request));
+    }
   }
 
   private Outcome sendProposal(IsrProposal proposal) {
