@@ -1,5 +1,6 @@
 package io.quorumlog.protocol;
 
+import io.quorumlog.runtime.LogLevels;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.Errors;
 import org.slf4j.Logger;
@@ -7,9 +8,7 @@ import org.slf4j.LoggerFactory;
 
 /** One line of the audit log, as {@code key=value} fields. No field may hold a secret. */
 public final class AuditLine {
-  public static final String LOGGER_NAME = "io.quorumlog.audit";
-
-  private static final Logger LOG = LoggerFactory.getLogger(LOGGER_NAME);
+  private static final Logger LOG = LoggerFactory.getLogger(LogLevels.AUDIT_LOGGER);
   private static final Pattern UNQUOTED_VALUE = Pattern.compile("[\\w.:*/@,-]+");
 
   /** Clients choose most values, so a longer one is truncated. */

@@ -9,6 +9,8 @@ public interface LogLevels {
   /** The name of the logger from which all others inherit their level. */
   String ROOT_LOGGER = "root";
 
+  String AUDIT_LOGGER = "io.quorumlog.audit";
+
   List<String> LEVEL_NAMES = List.of("TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL", "OFF");
 
   /** Returns the effective level of each logger that exists. */

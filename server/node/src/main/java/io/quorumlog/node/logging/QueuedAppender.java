@@ -4,7 +4,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
-import io.quorumlog.protocol.AuditLine;
+import io.quorumlog.runtime.LogLevels;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -60,7 +60,7 @@ final class QueuedAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
   @Override
   protected void append(ILoggingEvent event) {
     byte[] line = encodeEvent(event);
-    boolean isAudit = event.getLoggerName().equals(AuditLine.LOGGER_NAME);
+    boolean isAudit = event.getLoggerName().equals(LogLevels.AUDIT_LOGGER);
     long limitBytes =
         isAudit || event.getLevel().isGreaterOrEqual(Level.WARN)
             ? maxQueuedBytes
@@ -115,12 +115,9 @@ final class QueuedAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
     var event = new LoggingEvent();
     event.setInstant(Instant.now());
     event.setLevel(Level.WARN);
-    event.setLoggerName(droppedAuditCount > 0 ? AuditLine.LOGGER_NAME : getClass().getName());
+    event.setLoggerName(droppedAuditCount > 0 ? LogLevels.AUDIT_LOGGER : getClass().getName());
     event.setMessage(
-        new AuditLine("drop_lines")
-            .addField("count", droppedCount)
-            .addField("audit_count", droppedAuditCount)
-            .toString());
+        "action=drop_lines count=%d audit_count=%d".formatted(droppedCount, droppedAuditCount));
     return event;
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
-import io.quorumlog.protocol.AuditLine;
+import io.quorumlog.runtime.LogLevels;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -35,7 +35,7 @@ class QueuedAppenderTest {
     var bytes = new ByteArrayOutputStream();
     var appender = new QueuedAppender(new PrintStream(bytes), maxQueuedBytes);
     appender.start();
-    Logger logger = new LoggerContext().getLogger(AuditLine.LOGGER_NAME);
+    Logger logger = new LoggerContext().getLogger(LogLevels.AUDIT_LOGGER);
     logger.addAppender(appender);
     // The stream's writes take its monitor.
     synchronized (bytes) {
