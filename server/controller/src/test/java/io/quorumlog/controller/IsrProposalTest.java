@@ -1,25 +1,25 @@
 package io.quorumlog.controller;
 
-import java.util.UUID;
-import io.quorumlog.runtime.Service;
-import io.quorumlog.runtime.EventLoop;
-import io.quorumlog.runtime.ConnectionHandler;
-import io.quorumlog.runtime.Connection;
-import io.quorumlog.controllerclient.message.ControllerRequest;
-import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.IsrProposal.Outcome;
 import io.quorumlog.controllerclient.LocalReplicas;
+import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.runtime.Connection;
+import io.quorumlog.runtime.ConnectionHandler;
+import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.Service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
