@@ -1,14 +1,16 @@
-# The offset commits of a client with a connection pool failed
+# Open: the offset commits of a client with a connection pool fail
 
 **Found by** a model-run test of clients: 24 to 29 of 300 commits of kafka-go, without a fault.
 
 **Cause.** A commit on an older connection than the same client's last one may have been overtaken, so the broker closed the connection. It expected a retry from every client but librdkafka.
 kafka-go takes any idle connection for a request, and repeats none.
 
-**Fix.** A non-member's commit is refused that way only for Java. Any other waits 300 ms, and is dropped only if its client has closed the connection. The rule for members is unchanged.
+| Option | Result |
+|---|---|
+| Refuse only Java's commit that way. Let any other wait 300 ms, and drop it only if its connection has closed | Built, and undone. In simulation seed 111 the end of the connection arrived later than that, and offset 7 replaced an acknowledged 8 |
+| Accept at once a commit that lowers no offset | A late commit would undo a rewind, and so skip records |
+| Accept a connection on which the client has been answered since the newer commit | Untried. It is exact, but helps only a client that sends other requests in between |
 
-**Not chosen.** Accepting at once a commit that lowers no offset would let a late commit undo a rewind.
+A failed commit is better than a wrong offset, so the refusal stays.
 
-**Cost.** Such a commit takes 300 ms longer. A late commit of another client's standalone consumer is applied if the end of its connection arrives more than 300 ms after it.
-
-**Test.** `CommitOrderTest.acceptsCommitsOfClientWithConnectionPool`.
+**Test.** `CommitOrderTest.acceptsCommitsOfClientWithConnectionPool` is expected to fail.

@@ -112,9 +112,9 @@ public enum ClientBehavior {
     return this != LIBRDKAFKA;
   }
 
-  /** Whether an administrator's OffsetCommit is known to be repeated on a new connection. */
+  /** Whether an administrator's OffsetCommit is repeated after its connection has closed. */
   public boolean retriesAdminCommit() {
-    return this == JAVA;
+    return this != LIBRDKAFKA;
   }
 
   /** Whether a transaction fails if the connection closes during EndTxn or TxnOffsetCommit. */

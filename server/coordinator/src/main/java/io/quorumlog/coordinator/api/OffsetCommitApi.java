@@ -186,9 +186,9 @@ public final class OffsetCommitApi {
   /**
    * A commit that may be late is refused by closing its connection, and a live client commits again
    * on a new one. A non-member that replaces another committer's offset is most likely an
-   * administrator. Only the Java client is known to repeat a non-member's commit, and others use a
-   * pool of connections or share a client id. These commits are dropped only if the client closes
-   * the connection, as one does that has timed out.
+   * administrator, and librdkafka's administrators share their consumers' default client id and
+   * never retry. These commits are dropped only if the client closes the connection, as one does
+   * that has timed out.
    */
   private void handleConflict(Commit commit, Conflict conflict) {
     RequestContext context = commit.context();
