@@ -1,5 +1,6 @@
 package io.quorumlog.systemtests;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
@@ -51,7 +52,7 @@ class CleanupPolicyTest {
       try (var producer = Clients.createProducer(cluster, Map.of())) {
         var _ = producer.send(new ProducerRecord<>("table", "deleted", null));
         // A log's last record is never removed.
-        var _ = producer.send(new ProducerRecord<>("table", "zstd", "zstd"));
+        var _ = producer.send(new ProducerRecord<>("table", "last", "last"));
         var _ = producer.send(new ProducerRecord<>("events", 0, 1L, "key", "expired"));
         var _ = producer.send(new ProducerRecord<>("events", "key", "recent"));
       }
@@ -69,7 +70,7 @@ class CleanupPolicyTest {
       assertThat(Clients.readValues(cluster, "events")).containsExactly("recent");
       Clients.waitUntil(
           "only the latest value of each key remains",
-          () -> Clients.readValues(cluster, "table").equals(codecs));
+          () -> Clients.readValues(cluster, "table").equals(Stream.concat(codecs.stream(), Stream.of("last")).toList()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.scenarios;
 
+import io.quorumlog.simulation.check.KeyedValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulated.SimulatedMachine;
@@ -36,14 +37,16 @@ class CleanupSettingChangeTest {
     enableCompaction();
     cleanup.produceUpdates(1, 1);
     cleanup.produceRecord(1, true);
+    // A log's last record is never removed.
+    scenario.produceValues(new KeyedValue("last", false, "last").format());
     scenario.runForMillis(3_000);
-    assertThat(cleanup.listRecordCounts()).containsOnly(1);
+    assertThat(cleanup.listRecordCounts()).containsOnly(2);
 
     cleanup.cutFromControllers(1, 2, 3);
     cleanup.changeConfig("delete.retention.ms", 3_600_000);
     scenario.runForMillis(15_000);
 
-    assertRecordCountAfterHealing(1);
+    assertRecordCountAfterHealing(2);
   }
 
   @ParameterizedTest
