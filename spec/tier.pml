@@ -17,7 +17,7 @@
  * follower, and appends commit at once. Omitted: overlapping objects, listings, and the objects of
  * abandoned histories, which the code keeps although their deletion would not break this property.
  *
- * Implemented by ObjectCatalog, PartitionTransfers and DeletionMarker.
+ * Implemented by ObjectCatalog, PartitionTransfers, EvictionProofs and DeletionMarker.
  */
 #define OFFSET_COUNT 2
 #define EPOCH_COUNT 2

@@ -1,11 +1,11 @@
 package io.quorumlog.systemtests;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -70,7 +70,9 @@ class CleanupPolicyTest {
       assertThat(Clients.readValues(cluster, "events")).containsExactly("recent");
       Clients.waitUntil(
           "only the latest value of each key remains",
-          () -> Clients.readValues(cluster, "table").equals(Stream.concat(codecs.stream(), Stream.of("last")).toList()));
+          () ->
+              Clients.readValues(cluster, "table")
+                  .equals(Stream.concat(codecs.stream(), Stream.of("last")).toList()));
     }
   }
 }

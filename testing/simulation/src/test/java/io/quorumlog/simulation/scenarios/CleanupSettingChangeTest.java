@@ -1,9 +1,9 @@
 package io.quorumlog.simulation.scenarios;
 
-import io.quorumlog.simulation.check.KeyedValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulation.check.KeyedValue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
