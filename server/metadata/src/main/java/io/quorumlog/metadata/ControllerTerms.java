@@ -1,6 +1,9 @@
 package io.quorumlog.metadata;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -26,6 +29,35 @@ public record ControllerTerms(List<Term> terms) {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the terms that contain the positions of all {@code images}, whose histories may have
+   * diverged. Each term starts where the one with the next lower end offset ends.
+   */
+  public static ControllerTerms mergeHistories(List<ClusterImage> images) {
+    Map<UUID, Long> endOffsetsByTermId = new LinkedHashMap<>();
+    // An image may have dropped the terms below its first one.
+    long startOffset = 0;
+    for (ClusterImage image : images) {
+      List<Term> terms = image.getControllerTerms().terms();
+      startOffset = Math.max(startOffset, terms.isEmpty() ? 0 : terms.getFirst().startOffset());
+      for (int index = 0; index < terms.size(); index++) {
+        long endOffset =
+            index + 1 < terms.size() ? terms.get(index + 1).startOffset() : image.getEndOffset();
+        endOffsetsByTermId.merge(terms.get(index).termId(), endOffset, Math::max);
+      }
+    }
+    List<Map.Entry<UUID, Long>> termEnds = new ArrayList<>(endOffsetsByTermId.entrySet());
+    termEnds.sort(Map.Entry.comparingByValue());
+    ControllerTerms merged = EMPTY;
+    for (Map.Entry<UUID, Long> termEnd : termEnds) {
+      if (termEnd.getValue() >= startOffset) {
+        merged = merged.addTerm(new Term(termEnd.getKey(), startOffset));
+        startOffset = termEnd.getValue();
+      }
+    }
+    return merged;
   }
 
   ControllerTerms addTerm(Term term) {

@@ -61,12 +61,18 @@ public final class MetadataSnapshots {
   private MetadataSnapshots() {}
 
   public static byte[] encode(ClusterImage image) {
-    return PayloadWriter.encodeWithoutCopy(
-        image.getFeatures().level(), output -> writeImage(image, output));
+    return encode(image, image.getControllerTerms());
   }
 
-  private static void writeImage(ClusterImage image, PayloadWriter output) {
-    output.writeValue(HEADER_CODEC, createHeader(image));
+  /** Encodes {@code image} with {@code controllerTerms} instead of its own. */
+  public static byte[] encode(ClusterImage image, ControllerTerms controllerTerms) {
+    return PayloadWriter.encodeWithoutCopy(
+        image.getFeatures().level(), output -> writeImage(image, controllerTerms, output));
+  }
+
+  private static void writeImage(
+      ClusterImage image, ControllerTerms controllerTerms, PayloadWriter output) {
+    output.writeValue(HEADER_CODEC, createHeader(image, controllerTerms));
     for (TopicImage topic : image.getTopics()) {
       output.writeValue(
           TOPIC_CODEC,
@@ -80,9 +86,7 @@ public final class MetadataSnapshots {
   /** Returns whether two images agree in everything that a snapshot stores. */
   public static boolean haveSameContents(ClusterImage first, ClusterImage second) {
     // Responses and credentials contain arrays, which records compare by identity.
-    if (!Arrays.equals(
-        HEADER_CODEC.encodeToBytes(createHeader(first), FeatureLevels.LATEST),
-        HEADER_CODEC.encodeToBytes(createHeader(second), FeatureLevels.LATEST))) {
+    if (!Arrays.equals(encodeHeader(first), encodeHeader(second))) {
       return false;
     }
     for (TopicImage topic : first.getTopics()) {
@@ -133,6 +137,11 @@ public final class MetadataSnapshots {
     return isSame;
   }
 
+  private static byte[] encodeHeader(ClusterImage image) {
+    return HEADER_CODEC.encodeToBytes(
+        createHeader(image, image.getControllerTerms()), FeatureLevels.LATEST);
+  }
+
   private static byte[] encodeSecurity(ClusterImage image) {
     return PayloadWriter.encodeWithoutCopy(
         image.getFeatures().level(), output -> writeSecurity(image.getSecurity(), output));
@@ -158,7 +167,7 @@ public final class MetadataSnapshots {
     return security;
   }
 
-  private static Header createHeader(ClusterImage image) {
+  private static Header createHeader(ClusterImage image, ControllerTerms controllerTerms) {
     return new HeaderV5(
         image.getFeatures(),
         image.getLastBrokerEpoch(),
@@ -175,7 +184,7 @@ public final class MetadataSnapshots {
         List.copyOf(image.getFullBrokerIds()),
         image.getTopicDeletions(),
         image.getHandovers(),
-        image.getControllerTerms(),
+        controllerTerms,
         image.getTopics().size());
   }
 

@@ -19,9 +19,6 @@ final class DiskToken {
   private final StoreClient client;
   private final String name;
 
-  /** The controller term in which this process has last stored the token. */
-  private @Nullable UUID storedTermId;
-
   /** Blocks, so call it during start-up. */
   DiskToken(TierEnvironment environment, StoreClient client) {
     this.environment = environment;
@@ -33,23 +30,24 @@ final class DiskToken {
                 NodeIdentity.readFileIdentity(environment.runtime().getDisk()).getBytes(UTF_8));
   }
 
-  /** Has the token stored again, because the operator deletes it with the claims. */
-  void forgetUpload() {
-    storedTermId = null;
-  }
-
-  /** Reports whether the store has the token, or may not have any at this feature level. */
-  void storeToken(UUID termId, Consumer<Boolean> callback) {
-    if (!environment.hasTierProofs() || termId.equals(storedTermId)) {
+  /**
+   * Reports whether the store has the token, or may not have any at this feature level. It lists
+   * the tokens each time, because the operator deletes them with the claims, and a peer may store
+   * the same claim again before this broker notices.
+   */
+  void storeToken(Consumer<Boolean> callback) {
+    if (!environment.hasTierProofs()) {
       callback.accept(true);
       return;
     }
-    client.putObject(
-        getPrefix() + name,
-        List.of(),
-        isStored -> {
-          storedTermId = isStored ? termId : null;
-          callback.accept(isStored);
+    client.listDirectory(
+        getPrefix(),
+        names -> {
+          if (names == null || names.contains(name)) {
+            callback.accept(names != null);
+          } else {
+            client.putObject(getPrefix() + name, List.of(), callback);
+          }
         });
   }
 

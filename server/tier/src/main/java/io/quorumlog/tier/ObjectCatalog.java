@@ -48,6 +48,10 @@ final class ObjectCatalog {
   private final List<RemoteObject> futureObjects = new ArrayList<>();
 
   private final List<DeletionMarker> markers = new ArrayList<>();
+
+  /** The markers of a higher epoch that were listed before this leader was confirmed as current. */
+  private final Set<DeletionMarker> foreignMarkers = new HashSet<>();
+
   private final List<RejectionMarker> rejections = new ArrayList<>();
 
   /** The rejections of an undone history, whose replacements may differ from this log. */
@@ -112,6 +116,7 @@ final class ObjectCatalog {
         divergedObjectCount++;
       }
     }
+    foreignMarkers.retainAll(markers);
     objects.sort(BY_START_OFFSET);
     Set<RemoteObject> listedObjects = new HashSet<>(objects);
     failureCounts.keySet().retainAll(listedObjects);
@@ -311,8 +316,22 @@ final class ObjectCatalog {
   List<DeletionMarker> listUndoneDeletions() {
     return markers.stream()
         .filter(marker -> marker.earliestOffset() > log.getEarliestOffset())
-        .filter(marker -> marker.leaderEpoch() <= leaderEpoch)
+        .filter(marker -> !mayBeFromSuccessor(marker))
         .toList();
+  }
+
+  /** Returns the markers that are either a later leader's, or from a history that is undone. */
+  List<DeletionMarker> listPossibleSuccessorMarkers() {
+    return markers.stream().filter(this::mayBeFromSuccessor).toList();
+  }
+
+  /** Records that this leader had no successor when {@code listedMarkers} were listed. */
+  void recordForeignMarkers(List<DeletionMarker> listedMarkers) {
+    foreignMarkers.addAll(listedMarkers);
+  }
+
+  private boolean mayBeFromSuccessor(DeletionMarker marker) {
+    return marker.leaderEpoch() > leaderEpoch && !foreignMarkers.contains(marker);
   }
 
   /** Returns the end of the last remote offsets whose objects a leader has deleted, or 0. */

@@ -41,6 +41,9 @@ final class RetentionRules {
     if (!config.deletionEnabled() || log.getRemoteOffsetCount() == 0) {
       return offset;
     }
+    if (awaitsLocalExpiry() && partition.hasExpiredLocalRecord(getCutoffMillis())) {
+      return log.getStartOffset();
+    }
     long limitOffset = findSummaryLimit();
     if (!partition.isListed()) {
       return haveAllRemoteRecordsExpired() ? log.getStartOffset() : Math.max(offset, limitOffset);
@@ -48,6 +51,25 @@ final class RetentionRules {
     limitOffset = Math.max(limitOffset, findAgeLimit(catalog.listAdjacentSpans(offset)));
     limitOffset = Math.max(limitOffset, findSizeLimit(catalog.listSpansFrom(offset)));
     return Math.max(offset, limitOffset);
+  }
+
+  /**
+   * Returns whether no remote record is younger than {@link #getCutoffMillis}, but the age of the
+   * last batch is unknown. It expires with the next dated record, which may stay local for ever.
+   */
+  boolean awaitsLocalExpiry() {
+    RemoteSummary summary = log.getRemoteSummary();
+    return config.deletionEnabled()
+        && log.getRemoteOffsetCount() > 0
+        && summary != null
+        && summary.coversRemoteRecords(log)
+        && !summary.isLastBatchDated()
+        && isOlder(summary.maxTimestampMillis(), config.retentionMillis());
+  }
+
+  /** Returns the time before which records have expired. Requires a limit by age. */
+  long getCutoffMillis() {
+    return nowMillis - config.retentionMillis();
   }
 
   /** Returns the uploaded spans whose local batches have passed the local retention. */

@@ -159,7 +159,6 @@ final class StoreOwnership {
     } else if (claims.isEmpty()) {
       proof = null;
       foreignClaimCount = 0;
-      diskToken.forgetUpload();
       if (isRequested) {
         prepareClaim(listing, current);
       } else {
@@ -191,9 +190,7 @@ final class StoreOwnership {
     foreignClaimCount = 0;
     location.checkLocation(
         continueOnSuccess(
-            () ->
-                diskToken.storeToken(
-                    current.termId(), continueOnSuccess(() -> updateClaims(listing, current)))));
+            () -> diskToken.storeToken(continueOnSuccess(() -> updateClaims(listing, current)))));
   }
 
   private void updateClaims(Listing listing, OwnerClaim current) {

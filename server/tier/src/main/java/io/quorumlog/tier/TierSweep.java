@@ -101,6 +101,9 @@ final class TierSweep {
     PartitionTransfers transfers = partitions.getOrCreateTransfers(leader);
     TieredPartition partition = transfers.getPartition();
     var rules = new RetentionRules(partition, config, nowMillis);
+    if (rules.awaitsLocalExpiry()) {
+      partition.searchExpiredLocalRecord(rules.getCutoffMillis());
+    }
     transfers.handleSweep(rules);
     queue.enqueuePartition(transfers);
     deletionReports.visitLeader(leader, config.remote().pendingDeletion());

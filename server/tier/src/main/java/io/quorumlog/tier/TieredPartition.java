@@ -1,6 +1,7 @@
 package io.quorumlog.tier;
 
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.Replica;
@@ -20,6 +21,9 @@ final class TieredPartition {
   /** Bounds the listings for consumers that wait for an absent object. */
   private static final long MIN_LISTING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A local record that ends at {@code endOffset} is dated before {@code cutoffMillis}. */
+  private record LocalExpiry(long endOffset, long cutoffMillis) {}
+
   private final TierEnvironment environment;
   private final StoreClient client;
   private final Replica replica;
@@ -32,6 +36,7 @@ final class TieredPartition {
   private boolean hasLoggedAbsence;
   private long nextListingNanos;
   private @Nullable RemoteSummary oldestSummary;
+  private @Nullable LocalExpiry localExpiry;
 
   /** When the last successful listing ended, or 0. */
   private long listedNanos;
@@ -72,6 +77,19 @@ final class TieredPartition {
     return summary != null
         && summary.startOffset() <= log.getEarliestOffset()
         && log.getEarliestOffset() < summary.endOffset();
+  }
+
+  /** Starts the search whose result {@link #hasExpiredLocalRecord} reports. */
+  void searchExpiredLocalRecord(long cutoffMillis) {
+    log.findExpiredOffset(
+        cutoffMillis, endOffset -> localExpiry = new LocalExpiry(endOffset, cutoffMillis));
+  }
+
+  /** Returns whether a search has found local records that are older than {@code cutoffMillis}. */
+  boolean hasExpiredLocalRecord(long cutoffMillis) {
+    return localExpiry != null
+        && localExpiry.endOffset() > log.getStartOffset()
+        && localExpiry.cutoffMillis() <= cutoffMillis;
   }
 
   Replica getReplica() {
@@ -171,8 +189,28 @@ final class TieredPartition {
           image.getRecoveryStates().getState(replica.getPartitionId()).uncleanLeaderEpoch(),
           image.getControllerTerms());
       logAbsentOffsets();
+      identifyForeignMarkers();
     }
     listingWaiters.notifyWaiters();
+  }
+
+  /** The history that a restore has undone may have had higher leader epochs than this one. */
+  private void identifyForeignMarkers() {
+    List<DeletionMarker> markers = catalog.listPossibleSuccessorMarkers();
+    if (markers.isEmpty()) {
+      return;
+    }
+    environment
+        .session()
+        .waitForCurrentMetadata(
+            TierSweep.BARRIER_TIMEOUT_NANOS,
+            isCurrent -> {
+              PartitionState state =
+                  environment.metadata().getImage().getPartition(replica.getPartitionId());
+              if (isCurrent && state != null && state.leaderEpoch() == leaderEpoch) {
+                catalog.recordForeignMarkers(markers);
+              }
+            });
   }
 
   private void logAbsentOffsets() {

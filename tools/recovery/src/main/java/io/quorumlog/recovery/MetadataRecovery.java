@@ -3,6 +3,7 @@ package io.quorumlog.recovery;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.ControllerTerms;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataSnapshots;
 import io.quorumlog.metadata.RecoveryState;
@@ -195,10 +196,12 @@ public final class MetadataRecovery {
         new LogPosition(
             Math.addExact(quorumEpoch, EPOCH_MARGIN),
             Math.max(endOffset + 1, image.getEndOffset()));
+    // The object store's rejection markers count only while the metadata has their terms.
+    ControllerTerms terms = ControllerTerms.mergeHistories(histories.listImages());
     // The history contains the position of every inventory, so those nodes accept the snapshot from
     // a controller. A node with any other entry halts.
     return new Snapshot(
-        position, history.extendTo(position), voters, MetadataSnapshots.encode(image));
+        position, history.extendTo(position), voters, MetadataSnapshots.encode(image, terms));
   }
 
   private List<MetadataRecord> planSettings(ClusterImage image) {

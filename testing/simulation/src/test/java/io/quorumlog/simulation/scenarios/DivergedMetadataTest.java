@@ -22,6 +22,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restored controllers have run, so the log with the highest Raft epoch is the outdated one. */
 class DivergedMetadataTest {
@@ -128,6 +129,18 @@ class DivergedMetadataTest {
   }
 
   @Test
+  @ExpectedToFail("settings that remove no records come from the log with the highest Raft epoch")
+  void keepsMinIsrThatTheLostMetadataHadRaised() throws IOException {
+    var loss = new MetadataLoss(scenario);
+    recovery.configureTopic("min.insync.replicas", "3");
+    loss.restoreAndRunControllers();
+
+    recoverAndStart(loss);
+
+    assertThat(getConfig("orders").overrides()).containsEntry("min.insync.replicas", "3");
+  }
+
+  @Test
   void givesNameToTopicThatTheLostMetadataHadCreatedAgain() throws IOException {
     scenario.produceValues("deleted");
     var loss = new MetadataLoss(scenario);
@@ -192,20 +205,8 @@ class DivergedMetadataTest {
   /** Follows "Restore in place" in docs/backup.md. */
   @Test
   void haltsControllerThatRestoreHasLeftOut() throws IOException {
-    scenario.produceValues("first");
-    scenario.runForMillis(2000);
-    scenario.cluster.stopCheckingHistory();
     List<ClusterNode> nodes = scenario.cluster.getNodes();
-    nodes.forEach(node -> node.getMachine().crash());
-    List<SimulatedDisk.Snapshot> backups =
-        nodes.stream().map(node -> node.getMachine().getDisk().takeSnapshot()).toList();
-    scenario.startStoppedNodes();
-    scenario.waitUntilConverged();
-    assertSucceeds(
-        scenario.<String>callClient(
-            callback -> new AdminRequests(scenario.client, 4).deleteTopic("orders", callback)));
-    scenario.runForMillis(2000);
-    nodes.forEach(node -> node.getMachine().crash());
+    List<SimulatedDisk.Snapshot> backups = deleteTopicAfterBackup(nodes);
     SimulatedMachine newer = nodes.getFirst().getMachine();
     SimulatedDisk.Snapshot newerDisk = newer.getDisk().takeSnapshot();
     for (int index = 0; index < nodes.size(); index++) {
@@ -229,6 +230,44 @@ class DivergedMetadataTest {
     scenario.cluster.resetImage();
     scenario.startStoppedNodes();
     scenario.assertReplicasHold("first");
+  }
+
+  @Test
+  @ExpectedToFail("only recover-metadata tells a restore from controllers that have fallen behind")
+  void keepsRestoredTopicIfOneControllerIsLeftOutWithoutRecovery() {
+    List<ClusterNode> nodes = scenario.cluster.getNodes();
+    List<SimulatedDisk.Snapshot> backups = deleteTopicAfterBackup(nodes);
+    for (int index = 1; index < nodes.size(); index++) {
+      nodes.get(index).getMachine().getDisk().restoreSnapshot(backups.get(index));
+    }
+    scenario.cluster.resetImage();
+    scenario.simulator.allowHalts(halt -> halt.machine().equals(nodes.getFirst().getMachine()));
+
+    // Every majority includes the newer controller until the last one has started.
+    nodes.subList(0, 2).forEach(scenario::startNode);
+    scenario.runForMillis(5000);
+    scenario.startStoppedNodes();
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.cluster.getImage().getTopic("orders")).isNotNull();
+  }
+
+  /** Returns the backups of {@code nodes}, and leaves them stopped. */
+  private List<SimulatedDisk.Snapshot> deleteTopicAfterBackup(List<ClusterNode> nodes) {
+    scenario.produceValues("first");
+    scenario.runForMillis(2000);
+    scenario.cluster.stopCheckingHistory();
+    nodes.forEach(node -> node.getMachine().crash());
+    List<SimulatedDisk.Snapshot> backups =
+        nodes.stream().map(node -> node.getMachine().getDisk().takeSnapshot()).toList();
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    assertSucceeds(
+        scenario.<String>callClient(
+            callback -> new AdminRequests(scenario.client, 4).deleteTopic("orders", callback)));
+    scenario.runForMillis(2000);
+    nodes.forEach(node -> node.getMachine().crash());
+    return backups;
   }
 
   private MetadataLoss moveAfterBackup(Integer... targetIds) {

@@ -140,6 +140,15 @@ class HandoverTest {
   }
 
   @Test
+  @ExpectedToFail("no node can tell a suspended broker from a stopped one")
+  void refusesConfirmationOfSuspendedBroker() {
+    scenario.getMachine(1).pause();
+    scenario.runForMillis(10_000);
+
+    assertThat(confirmStopped(1)).isEqualTo(Errors.INVALID_REQUEST);
+  }
+
+  @Test
   void refusesConfirmationWhilePeerHearsFencedBroker() {
     scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
     scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));

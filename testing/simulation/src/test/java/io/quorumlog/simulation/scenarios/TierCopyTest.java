@@ -127,6 +127,41 @@ class TierCopyTest {
   }
 
   @Test
+  void keepsOwnershipWithAnyOneDiskAfterOwnClaimsWereRemoved() {
+    List<String> tokens = listDiskTokens();
+    assertThat(tokens).hasSize(3);
+
+    tier.removeClaims();
+    scenario.runForMillis(1000);
+
+    assertThat(listDiskTokens()).isEqualTo(tokens);
+    tier.stopNodes();
+    scenario.getDisk(1).wipe();
+    checkOwner();
+  }
+
+  @Test
+  @ExpectedToFail("feature level 8 has no disk tokens")
+  void deletesNoObjectIfCopyStartsFirstBelowFeatureLevelOfDiskTokens() {
+    var old = TierScenario.createAtLevel(FeatureLevels.TIER_PROOFS - 1);
+    old.scenario.cluster.stopCheckingHistory();
+    old.enableTier();
+    old.produceRemoteValues("value", 10);
+    List<String> keys = old.listTopicKeys();
+    old.stopNodes();
+
+    old.scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().getDisk().setCopyName("copy"));
+    old.startNodes();
+    old.recovery.deleteRecordsBefore(10);
+    old.scenario.runForMillis(5000);
+
+    assertThat(old.listTopicKeys()).isEqualTo(keys);
+  }
+
+  @Test
   void deletesNoObjectBelowFeatureLevelOfClaims() {
     var old = TierScenario.createAtLevel(FeatureLevels.CONTROLLER_TERMS - 1);
     old.scenario.cluster.stopCheckingHistory();
@@ -263,6 +298,12 @@ class TierCopyTest {
     assertThat(tier.readValues()).isEqualTo(values);
     assertThat(tier.getStatistics(1).foreignClaimCount()).isZero();
     scenario.cluster.waitUntil("one claim remains", () -> tier.listClaims().size() == 1);
+  }
+
+  private List<String> listDiskTokens() {
+    return tier.store.getObjects().keySet().stream()
+        .filter(key -> key.contains("/disks/"))
+        .toList();
   }
 
   private void setCopyName(String copyName) {

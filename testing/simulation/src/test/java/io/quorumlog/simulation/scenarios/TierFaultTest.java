@@ -13,6 +13,7 @@ import io.quorumlog.simulation.client.SimulatedClient;
 import io.quorumlog.simulation.client.TransactionRequests;
 import io.quorumlog.simulation.replica.RemoteLog;
 import io.quorumlog.simulation.replica.RemoteLog.StoredObject;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -258,6 +259,57 @@ class TierFaultTest {
   }
 
   @Test
+  void expiresUndatedRemoteBatchWithNextLocalRecord() {
+    scenario.cluster.stopCheckingHistory();
+    tier.produceRemoteValues("remote", 1);
+    tier.recovery.configureTopic("remote.log.copy.disable", "true");
+    // The name of an object whose last batch a compaction has emptied.
+    removeOnlyObject()
+        .forEach((key, bytes) -> store.getObjects().put(key.replace("_1_0_5", "_0_0_5"), bytes));
+    scenario.runForMillis(6000);
+    tier.moveReplicas(2, 3, 1);
+    tier.recovery.configureTopic("retention.ms", "10000");
+    scenario.runForMillis(12_000);
+    scenario.produceValues("local");
+    scenario.runForMillis(8000);
+    assertThat(tier.listOffset(-2).getResult()).isZero();
+
+    scenario.runForMillis(5000);
+
+    assertThat(tier.listOffset(-2).getResult()).isEqualTo(2);
+  }
+
+  @Test
+  void expiresRemoteRecordsOfObjectThatEndsAboveStartOffset() {
+    scenario.cluster.stopCheckingHistory();
+    tier.recovery.configureTopic("local.retention.ms", "600000");
+    scenario.produceValues("remote");
+    scenario.runForMillis(20_000);
+    // Both uploads arrive late, and the shorter object arrives first.
+    Map<String, byte[]> shorter = removeOnlyObject();
+    tier.recovery.configureTopic("remote.log.copy.disable", "true");
+    scenario.produceValues("local");
+    tier.moveReplicas(2, 3, 1);
+    tier.recovery.configureTopic("remote.log.copy.disable", "false");
+    scenario.runForMillis(1000);
+    Map<String, byte[]> longer = removeOnlyObject();
+    store.getObjects().putAll(shorter);
+    tier.moveReplicas(3, 1, 2);
+    tier.recovery.configureTopic("local.retention.ms", "18000");
+    scenario.cluster.waitUntil("one is remote", () -> scenario.getLog(3).getStartOffset() == 1);
+    tier.recovery.configureTopic("remote.log.copy.disable", "true");
+    store.getObjects().putAll(longer);
+    scenario.runForMillis(6000);
+    tier.moveReplicas(1, 2, 3);
+
+    tier.recovery.configureTopic("local.retention.ms", "0");
+    tier.recovery.configureTopic("retention.ms", "10000");
+    scenario.runForMillis(15_000);
+
+    assertThat(tier.listOffset(-2).getResult()).isEqualTo(2);
+  }
+
+  @Test
   void servesRemoteRecordsWithoutControllersAndOneFollower() {
     scenario.cluster.stopCheckingHistory();
     tier.produceRemoteValues("remote", 10);
@@ -364,7 +416,7 @@ class TierFaultTest {
   @ValueSource(ints = {5, 10, 15})
   void servesNoObjectFromAfterRestoredBackup(int restoredCount) {
     scenario.cluster.stopCheckingHistory();
-    // With one replica and clocks that skip no epochs, each restart leads to the same epoch.
+    // With one replica and equal clocks, each restart leads to the same epoch.
     scenario
         .getControllerMachines()
         .forEach(machine -> machine.getClock().jumpWallClock(Duration.ofDays(-1)));
@@ -376,6 +428,9 @@ class TierFaultTest {
     List<ClusterNode> nodes = scenario.cluster.getNodes();
     nodes.forEach(node -> node.getMachine().losePower());
     var snapshots = nodes.stream().map(node -> node.getMachine().getDisk().takeSnapshot()).toList();
+    long restartSeconds =
+        scenario.getControllerMachines().getFirst().getClock().getWallClockMillis() / 1000 + 1;
+    setControllerClocks(restartSeconds * 1000);
     scenario.startStoppedNodes();
     scenario.waitUntilConverged();
     tier.produceRemoteValues("lost", 10);
@@ -387,6 +442,7 @@ class TierFaultTest {
         node -> node.getMachine().getDisk().restoreSnapshot(snapshots.get(nodes.indexOf(node))));
     scenario.cluster.resetImage();
     tier.removeClaims();
+    setControllerClocks(restartSeconds * 1000);
     scenario.startStoppedNodes();
     scenario.waitUntilConverged();
     assertThat(scenario.getState().leaderEpoch()).isEqualTo(lostEpoch);
@@ -403,6 +459,32 @@ class TierFaultTest {
     store.getObjects().keySet().removeAll(lostKeys);
     tier.waitUntilEvicted();
     assertThat(tier.readValues()).isEqualTo(values);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsNoHistoryOfLaggingReplicaWhoseRecordsAreAllRemote(boolean isRebuilt) throws IOException {
+    tier.produceRemoteValues("shared", 4);
+    scenario.runForMillis(2000);
+    tier.recovery.crashAndForget(3);
+    tier.produceRemoteValues("missed", 4);
+    scenario.crashAndFence(1);
+    if (isRebuilt) {
+      scenario.getDisk(1).wipe();
+    }
+    scenario.startBrokers(1);
+    scenario.waitForIsr(1, 2);
+    scenario.runForMillis(2000);
+    tier.produceRemoteValues("later", 4);
+    var loss = new MetadataLoss(scenario);
+    loss.emptyControllers();
+
+    loss.recoverMetadata(Set.of());
+    tier.startNodes();
+
+    assertThat(loss.warnings).noneMatch(warning -> warning.contains("orders-0"));
+    tier.recovery.deleteRecordsBefore(12);
+    scenario.cluster.waitUntil("the objects are gone", () -> tier.remote.listObjects().isEmpty());
   }
 
   @Test
@@ -533,5 +615,18 @@ class TierFaultTest {
     byte[] flipped = bytes.clone();
     flipped[0] ^= 1;
     return flipped;
+  }
+
+  private void setControllerClocks(long wallClockMillis) {
+    for (SimulatedMachine machine : scenario.getControllerMachines()) {
+      var clock = machine.getClock();
+      clock.jumpWallClock(Duration.ofMillis(wallClockMillis - clock.getWallClockMillis()));
+    }
+  }
+
+  private Map<String, byte[]> removeOnlyObject() {
+    assertThat(tier.remote.listObjects()).hasSize(1);
+    String key = tier.remote.listObjects().getFirst().key();
+    return Map.of(key, store.getObjects().remove(key));
   }
 }

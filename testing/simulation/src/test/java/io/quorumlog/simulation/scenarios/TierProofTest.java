@@ -7,18 +7,24 @@ import io.quorumlog.coordinator.state.ProducerIdentity;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.SimulatedObjectStore;
 import io.quorumlog.simulated.SimulatedObjectStore.Operation;
+import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.check.KeyedValue;
 import io.quorumlog.simulation.client.CommittedReader;
 import io.quorumlog.simulation.client.TransactionRequests;
 import io.quorumlog.simulation.replica.RemoteLog.StoredObject;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No record is evicted on evidence that time, a restore or a compaction has invalidated. */
 class TierProofTest {
@@ -142,19 +148,8 @@ class TierProofTest {
   @ValueSource(ints = {FeatureLevels.TIER_PROOFS - 1, FeatureLevels.TIER_PROOFS})
   void keepsLastValuesThatCompactionAfterBackupHasRemoved(int featureLevel) {
     startCluster(TierScenario.createAtLevel(featureLevel));
-    scenario.produceValues(createKeyedValues(IntStream.range(0, 12), "old"));
-    List<String> keys = readCommittedKeys();
-    Runnable restoreBackup = backUpNodes();
-    enableCompaction();
-    scenario.produceValues(createKeyedValues(IntStream.of(0, 2, 4, 6, 8, 10), "new"));
-    waitForRecordCount(12);
-    tier.recovery.configureTopic("cleanup.policy", "delete");
-    tier.enableTier();
-    tier.waitUntilEvicted();
-
-    restoreBackup.run();
-    tier.enableTier();
-    tier.waitUntilEvicted();
+    evictRecordsAfterUndoneCompaction();
+    List<String> keys = IntStream.range(0, 12).mapToObj(index -> "key-" + index).toList();
 
     assertThat(readCommittedKeys()).hasSize(12).isEqualTo(keys);
     tier.moveReplicas(4, 5, 1);
@@ -169,9 +164,7 @@ class TierProofTest {
     assertThat(readCommittedKeys()).containsExactly("later");
 
     // Without their replacements, a new leader has only the undone objects to fall back to.
-    tier.remote.listObjects().stream()
-        .filter(object -> !undoneObjects.contains(object))
-        .forEach(object -> tier.store.getObjects().remove(object.key()));
+    removeObjectsExcept(undoneObjects);
     tier.moveReplicas(4, 5, 1);
     assertThat(readCommittedKeys()).isEmpty();
 
@@ -190,6 +183,147 @@ class TierProofTest {
     laterRestores.getFirst().run();
 
     assertThat(readCommittedKeys()).isEqualTo(Scenario.createValues("open", 10));
+  }
+
+  @Test
+  void keepsRejectionsOfHistoryThatRestoredControllersLack() throws IOException {
+    startCluster(new TierScenario());
+    MetadataLoss loss = restoreControllersAfterRejection();
+
+    loss.recoverMetadata(Set.of());
+    tier.startNodes();
+
+    assertThat(readCommittedKeys()).containsExactly("later");
+  }
+
+  @Test
+  @ExpectedToFail("a rejection marker is void once no node has its controller term")
+  void keepsRejectionsOfHistoryThatAllNodesLack() throws IOException {
+    startCluster(new TierScenario());
+    MetadataLoss loss = restoreControllersAfterRejection();
+    for (ClusterNode broker : scenario.cluster.getBrokers()) {
+      tier.recovery.deleteMetadata(broker.getId());
+    }
+
+    loss.recoverMetadata(Set.of());
+    tier.startNodes();
+
+    assertThat(readCommittedKeys()).isSubsetOf("later");
+  }
+
+  @Test
+  @ExpectedToFail("only a rejection marker shows that a replacement is from an undone history")
+  void servesCommitAgainIfSecondRestorePrecedesRejectionMarker() {
+    startCluster(new TierScenario());
+    List<Runnable> laterRestores = new ArrayList<>();
+    tier.store.holdRequests((_, key) -> key.endsWith(".rejected"));
+    abortTransactionAfterRestore(() -> laterRestores.add(backUpNodes()));
+    scenario.cluster.waitUntil("a marker is sent", () -> tier.store.getHeldRequestCount() > 0);
+
+    laterRestores.getFirst().run();
+
+    assertThat(readCommittedKeys()).isEqualTo(Scenario.createValues("open", 10));
+  }
+
+  @Test
+  @ExpectedToFail("feature level 8 has no rejection markers")
+  void servesNoUndoneCompactionAfterLossOfItsReplacementBelowFeatureLevelOfRejections() {
+    startCluster(TierScenario.createAtLevel(FeatureLevels.TIER_PROOFS - 1));
+    List<StoredObject> undoneObjects = evictRecordsAfterUndoneCompaction();
+    List<String> keys = readCommittedKeys();
+
+    removeObjectsExcept(undoneObjects);
+    tier.moveReplicas(4, 5, 1);
+
+    assertThat(readCommittedKeys()).isIn(keys, List.of());
+  }
+
+  @Test
+  @ExpectedToFail("a replica outside the ISR adopts a start offset before it has the commit marker")
+  void servesNoPartOfTransactionWhoseCommitMarkerUncleanLeaderLacks() {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    tier.recovery.configureTopic("local.retention.ms", "15000");
+    var requests = new TransactionRequests(scenario.client, "producer", true);
+    List<String> values = Scenario.createValues("open", 30);
+    ProducerIdentity producer = tier.beginTransaction(requests, values);
+    tier.recovery.crashAndForget(3);
+    scenario.runForMillis(20_000);
+    scenario.produceValues(Scenario.createValues("lost", 100));
+    tier.endTransaction(requests, producer, /* isCommit= */ true);
+    scenario.runForMillis(3000);
+    assertThat(scenario.getLog(1).getStartOffset()).isBetween(1L, 29L);
+    scenario.startBrokers(3);
+    scenario.waitForReplica(3);
+    scenario.cluster.waitUntil("broker 3 evicts", () -> scenario.getLog(3).getStartOffset() > 0);
+    scenario.cutLink(1, 3);
+    scenario.runForMillis(1000);
+    assertThat(scenario.getLog(3).getEndOffset()).isLessThan(130);
+    scenario.getMachine(3).crash();
+    tier.electBroker3Uncleanly();
+
+    abortHangingTransaction(producer);
+
+    assertThat(readCommittedKeys()).doesNotContainAnyElementsOf(values);
+  }
+
+  @Test
+  void evictsAfterRestoreHasUndoneDeletionOfHigherLeaderEpoch() throws IOException {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    tier.recovery.configureTopic("local.retention.ms", HOUR_MILLIS);
+    List<String> values = Scenario.createValues("value", 12);
+    uploadValues(values);
+    Runnable restoreBackup = backUpNodes();
+    new MetadataLoss(scenario).recoverMetadata(Set.of());
+    tier.startNodes();
+    int undoneEpoch = scenario.getState().leaderEpoch();
+    tier.recovery.deleteRecordsBefore(12);
+    scenario.cluster.waitUntil("the objects are gone", () -> tier.remote.listObjects().isEmpty());
+
+    restoreBackup.run();
+    tier.recovery.configureTopic("local.retention.ms", "0");
+
+    tier.waitUntilEvicted();
+    assertThat(scenario.getState().leaderEpoch()).isLessThan(undoneEpoch);
+    assertThat(tier.readValues()).isEqualTo(values);
+  }
+
+  @Test
+  @ExpectedToFail("a leader rejects no object of a higher epoch, so it waits for a later election")
+  void evictsAfterRestoreHasUndoneCommitOfHigherLeaderEpoch() throws IOException {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    var requests = new TransactionRequests(scenario.client, "producer", true);
+    ProducerIdentity producer = tier.beginTransaction(requests, Scenario.createValues("open", 10));
+    Runnable restoreBackup = backUpNodes();
+    new MetadataLoss(scenario).recoverMetadata(Set.of());
+    tier.startNodes();
+    tier.endTransaction(requests, producer, /* isCommit= */ true);
+    scenario.runForMillis(3000);
+
+    restoreBackup.run();
+    tier.endTransaction(requests, producer, /* isCommit= */ false);
+    scenario.runForMillis(15_000);
+
+    assertThat(scenario.getLog(scenario.waitForLeader()).getStartOffset()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail("feature level 8 records no location, and no missing object shows a wrong one")
+  void evictsNothingToAnotherBucketAtFirstUseBelowFeatureLevelOfLocations() {
+    startCluster(TierScenario.createAtLevel(FeatureLevels.TIER_PROOFS - 1));
+    var wrongStore = new SimulatedObjectStore(scenario.simulator);
+    wrongStore.setBucketName("other");
+    restartSecondBroker(wrongStore);
+    tier.moveReplicas(2, 1, 3);
+    tier.enableTier();
+    scenario.produceValues("value");
+    scenario.runForMillis(3000);
+
+    restartSecondBroker(tier.store);
+
+    assertThat(readCommittedKeys()).containsExactly("value");
   }
 
   @Test
@@ -336,6 +470,30 @@ class TierProofTest {
         .toList();
   }
 
+  /** Returns the objects that were uploaded after the compaction, which the restore has undone. */
+  private List<StoredObject> evictRecordsAfterUndoneCompaction() {
+    scenario.produceValues(createKeyedValues(IntStream.range(0, 12), "old"));
+    Runnable restoreBackup = backUpNodes();
+    enableCompaction();
+    scenario.produceValues(createKeyedValues(IntStream.of(0, 2, 4, 6, 8, 10), "new"));
+    waitForRecordCount(12);
+    tier.recovery.configureTopic("cleanup.policy", "delete");
+    tier.enableTier();
+    tier.waitUntilEvicted();
+    List<StoredObject> undoneObjects = tier.remote.listObjects();
+
+    restoreBackup.run();
+    tier.enableTier();
+    tier.waitUntilEvicted();
+    return undoneObjects;
+  }
+
+  private void removeObjectsExcept(List<StoredObject> keptObjects) {
+    tier.remote.listObjects().stream()
+        .filter(object -> !keptObjects.contains(object))
+        .forEach(object -> tier.store.getObjects().remove(object.key()));
+  }
+
   private void enableCompaction() {
     tier.recovery.configureTopic("segment.ms", "300");
     tier.recovery.configureTopic("min.cleanable.dirty.ratio", "0");
@@ -366,6 +524,47 @@ class TierProofTest {
     scenario.runForMillis(500);
     scenario.produceValues("later");
     return undoneObjects;
+  }
+
+  /** The restored controllers get the highest Raft epoch, and lack the term of the markers. */
+  private MetadataLoss restoreControllersAfterRejection() {
+    tier.enableTier();
+    var loss = new MetadataLoss(scenario);
+    abortTransactionAfterRestore(() -> scenario.runForMillis(10_000));
+    tier.waitUntilEvicted();
+    assertThat(tier.listKeysWithSuffix(".rejected")).isNotEmpty();
+    loss.restoreAndRunControllers();
+    for (int count = 0; count < 5; count++) {
+      tier.stopNodes();
+      loss.startControllers();
+      scenario.waitForActiveController();
+    }
+    return loss;
+  }
+
+  /** Sends the request of {@code Admin.abortTransaction} to the leader. */
+  private void abortHangingTransaction(ProducerIdentity producer) {
+    var topic =
+        new WriteTxnMarkersRequestData.WritableTxnMarkerTopic()
+            .setName(scenario.partition.topic())
+            .setPartitionIndexes(List.of(scenario.partition.partition()));
+    var marker =
+        new WriteTxnMarkersRequestData.WritableTxnMarker()
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.epoch())
+            .setTopics(List.of(topic));
+    var request = new WriteTxnMarkersRequestData().setMarkers(List.of(marker));
+    int leaderId = scenario.waitForLeader();
+    var response =
+        scenario
+            .<WriteTxnMarkersResponseData>callClient(
+                callback ->
+                    scenario.client.sendRequest(
+                        leaderId, request, 1, WriteTxnMarkersResponseData.class, callback))
+            .getResult();
+    assertThat(
+            response.markers().getFirst().topics().getFirst().partitions().getFirst().errorCode())
+        .isZero();
   }
 
   private List<String> readCommittedKeys() {

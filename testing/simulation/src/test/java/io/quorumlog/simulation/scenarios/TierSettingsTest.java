@@ -10,6 +10,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the settings of a tiered topic do, and which are refused. */
 class TierSettingsTest {
@@ -188,6 +189,25 @@ class TierSettingsTest {
 
     assertThat(tier.readValues()).isEqualTo(values);
     assertThat(tier.remote.readAllRecords()).hasSameSizeAs(values);
+  }
+
+  @Test
+  @ExpectedToFail("feature level 8 does not record an ordered deletion")
+  void deletesRemoteRecordsIfTierIsEnabledAgainBelowFeatureLevelOfOrderedDeletions() {
+    var tier = TierScenario.createAtLevel(FeatureLevels.TIER_PROOFS - 1);
+    tier.enableTier();
+    tier.recovery.configureTopic("remote.log.delete.on.disable", "true");
+    tier.produceRemoteValues("first", 10);
+    tier.scenario.runForMillis(1000);
+    tier.recovery.losePower(1, 2, 3);
+    tier.scenario.runForMillis(10_000);
+
+    tier.recovery.configureTopic("remote.storage.enable", "false");
+    tier.recovery.configureTopic("remote.storage.enable", "true");
+    tier.startNodes();
+    tier.scenario.runForMillis(3000);
+
+    assertThat(tier.readValues()).isEmpty();
   }
 
   @Test
