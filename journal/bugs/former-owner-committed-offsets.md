@@ -9,4 +9,6 @@ OffsetCommit is unchanged. A new coordinator takes the stored assignment as repo
 
 **Cost.** A transaction that overtakes its member's first report of a partition is aborted. A member with a regular expression can send offsets only for its own partitions.
 
+The report later proved [both too strict and too weak](regained-partition-was-processed-twice.md).
+
 **Tests.** `TransactionTest.refusesOffsetsOfPartitionThatMemberHasLostInItsCurrentEpoch` and `refusesOffsetsOfRegainedPartitionUntilMemberHasReportedIt`.

@@ -4,9 +4,9 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| After the expiry, a fenced instance aborted, got a new identity, committed, and fenced its successor | InitProducerId accepted any claimed identity for an unknown id | It answers `PRODUCER_FENCED`. Keeping a tombstone for each id would defeat the expiry |
+| After the expiry, a fenced instance aborted, got a new identity, committed, and fenced its successor | InitProducerId accepted any claimed identity for an unknown id | It answers `PRODUCER_FENCED` if the id's tombstone names another instance. [The first fix](idle-producer-was-fenced.md) fenced every claim |
 | After a failover, an id with an expiration of 27 s was forgotten after 6 s | The aging counts the whole period of an id's change in place of the latest period, which is short for a new coordinator | The leader adds the shortfall to the record's expiration. A new replay rule would have had to wait for a feature level |
 
-**Cost.** Unlike with Kafka, a Java 3 or librdkafka producer that has been idle beyond `transactional.id.expiration.ms` must be created again, as a Java 4 producer already must.
+**Cost.** That of the tombstones.
 
 **Tests.** `TransactionTest.fencedInstanceStaysFencedAfterItsIdHasExpired` and `idDoesNotExpireEarlyAfterFailover`.

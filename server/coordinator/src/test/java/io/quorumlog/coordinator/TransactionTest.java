@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.ProducerIdentity;
 import io.quorumlog.coordinator.state.StoredTransaction;
 import io.quorumlog.coordinator.state.TransactionRecord;
+import io.quorumlog.coordinator.state.TransactionStore;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The coordinator's side of transactions. Only groups get markers here, since no partition runs.
@@ -136,6 +139,73 @@ class TransactionTest {
   }
 
   @Test
+  void acceptsOffsetsOfUnreportedPartitionWhosePositionMemberHasFetched() {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    var member = new ConsumerClient(fixture, "first");
+    while (member.owned.isEmpty()) {
+      assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    }
+    member.fetchPositions();
+
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, 3, ILLEGAL_GENERATION",
+    "true, true, 5, NONE",
+    "false, false, 5, ILLEGAL_GENERATION",
+    "false, false, 3, NONE"
+  })
+  void refusesOutdatedPositionOfPartitionThatMemberHasRegainedAndReported(
+      boolean fetchesBeforeLoss, boolean fetchesAfterLoss, long interimOffset, Errors expected) {
+    fixture.clientSoftwareName = "apache-kafka-java";
+    var member = new ConsumerClient(fixture, "first");
+    ConsumerClient.convergeGroup(List.of(member));
+    if (fetchesBeforeLoss) {
+      member.fetchPositions();
+    }
+    fixture.runForMillis(50_000); // The session expires, and the group is released.
+    client.commitTransaction(interimOffset);
+    assertThat(readStableOffset()).isEqualTo(interimOffset);
+    member.memberEpoch = 0;
+    member.owned = PartitionSet.EMPTY;
+    ConsumerClient.convergeGroup(List.of(member));
+    if (fetchesAfterLoss) {
+      member.fetchPositions();
+    }
+
+    assertThat(sendOffsetAs(member)).isEqualTo(expected);
+    assertThat(client.endTransaction(false)).isEqualTo(Errors.NONE);
+    assertThat(sendOffsetAs(member)).as("the next transaction").isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesOutdatedPositionOfPartitionThatMemberHasRevokedAndRegained() {
+    assertThat(sendOffsetAs(regainPartitions("apache-kafka-java", 3))).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void acceptsCommittedOffsetOfPartitionThatLibrdkafkaHasRegained() {
+    assertThat(sendOffsetAs(regainPartitions("librdkafka", 5))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail("a member's lost partitions are not replicated")
+  void refusesOutdatedPositionAfterFailover() {
+    ConsumerClient member = regainPartitions("apache-kafka-java", 5);
+    fixture.failOver();
+
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  @ExpectedToFail("no request of librdkafka shows that its application has the new position")
+  void refusesOutdatedPositionOfLibrdkafka() {
+    assertThat(sendOffsetAs(regainPartitions("librdkafka", 7))).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
   void acceptsOffsetsOfTopicOutsideTheSubscription() {
     fixture.createTopic("other", 1);
     var member = new ConsumerClient(fixture, "first");
@@ -189,6 +259,46 @@ class TransactionTest {
   }
 
   @Test
+  @ExpectedToFail("an offsets partition keeps the tombstones of 512 ids")
+  void fencedInstanceStaysFencedAfterManyIdsHaveExpired() {
+    startInstance(fixture, "transfers", usesVersion2);
+    for (int index = 0; index < 512; index++) {
+      startInstance(fixture, "other-" + index, usesVersion2);
+    }
+    fixture.runForMillis(103_000);
+
+    assertThat(client.initProducer()).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
+  void lastInstanceResumesAfterItsIdHasExpired() {
+    client.commitTransaction(1);
+    fixture.runForMillis(103_000);
+
+    assertThat(client.addGroup()).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
+    ProducerIdentity expired = client.producer;
+    assertThat(client.initProducer()).isEqualTo(Errors.NONE);
+    client.producer = expired;
+    assertThat(client.initProducer()).as("a retry after a lost response").isEqualTo(Errors.NONE);
+    client.commitTransaction(2);
+    assertThat(readStableOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void checkpointKeepsTombstoneOfExpiredId() {
+    var store = new GroupStore();
+    TransactionStore transactions = store.getTransactions();
+    transactions.applyRecord(new TransactionRecord.SetTransaction(StoredTransaction.createEmpty("idle", client.producer, null, TIMEOUT_MILLIS, 0)));
+    transactions.applyRecord(new TransactionRecord.AgeTransactionalIds(1, 0));
+
+    GroupStore restored = GroupStore.decodeCheckpoint(store.captureCheckpoint(FeatureLevels.LATEST).get());
+
+    assertThat(restored.getTransactions().getExpiredIds().findTombstone("idle"))
+        .isNotNull()
+        .isEqualTo(transactions.getExpiredIds().findTombstone("idle"));
+  }
+
+  @Test
   void idDoesNotExpireEarlyAfterFailover() {
     var slowFixture =
         new CoordinatorFixture(
@@ -215,6 +325,7 @@ class TransactionTest {
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 0", "false, 300"})
   void delayedInitDoesNotFenceItsRepetition(boolean changesLeader, int otherIdCount) {
+    fixture.clientSoftwareName = "apache-kafka-java";
     long oldConnectionNanos = fixture.openConnection();
     fixture.runForMillis(1);
     var instance = TransactionClient.startInstance(fixture, "transfers", usesVersion2);
@@ -548,6 +659,22 @@ class TransactionTest {
         .stream()
         .map(ListTransactionsResponseData.TransactionState::transactionalId)
         .toList();
+  }
+
+  /** Returns a member that has lost and regained all partitions, and has fetched no offset since. */
+  private ConsumerClient regainPartitions(String softwareName, long interimOffset) {
+    fixture.clientSoftwareName = softwareName;
+    var member = new ConsumerClient(fixture, "first");
+    ConsumerClient.convergeGroup(List.of(member));
+    member.fetchPositions();
+    member.topicNames = List.of("other");
+    ConsumerClient.convergeGroup(List.of(member));
+    client.commitTransaction(interimOffset);
+    assertThat(readStableOffset()).isEqualTo(interimOffset);
+    member.topicNames = List.of(CoordinatorFixture.TOPIC);
+    ConsumerClient.convergeGroup(List.of(member));
+    assertThat(member.getFirstPartitionIndex()).isZero();
+    return member;
   }
 
   private Errors sendOffsetAs(ConsumerClient member) {

@@ -112,6 +112,11 @@ public enum ClientBehavior {
     return this != LIBRDKAFKA;
   }
 
+  /** Whether a member's OffsetFetch requests have its id. Those of librdkafka do not. */
+  public boolean namesMemberInOffsetFetch() {
+    return this == JAVA;
+  }
+
   /** Whether an administrator's OffsetCommit is repeated after its connection has closed. */
   public boolean retriesAdminCommit() {
     return this != LIBRDKAFKA;
@@ -120,6 +125,11 @@ public enum ClientBehavior {
   /** Whether a transaction fails if the connection closes during EndTxn or TxnOffsetCommit. */
   public boolean abandonsTransactionOnDisconnection() {
     return this == KAFKAJS;
+  }
+
+  /** Whether InitProducerId is known to be repeated on a new connection. */
+  public boolean retriesInitProducerId() {
+    return this == JAVA || this == LIBRDKAFKA;
   }
 
   /** Whether a client is known to ask another broker after its connection has closed. */

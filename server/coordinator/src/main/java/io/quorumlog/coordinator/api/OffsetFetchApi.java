@@ -1,10 +1,13 @@
 package io.quorumlog.coordinator.api;
 
+import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.partition.CommittedGroups;
+import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.metadata.MetadataView;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
 import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
@@ -133,6 +136,7 @@ public final class OffsetFetchApi {
     } else if (shard == null) {
       completion.accept(router.getRoutingError(groupId), null);
     } else {
+      recordMemberFetch(entries.getFirst(), context);
       StoredGroup known = shard.getStore().getGroup(groupId);
       entryCount +=
           known == null || !OffsetQuery.asksForAllTopics(entries) ? 0 : known.countOffsets();
@@ -141,6 +145,25 @@ public final class OffsetFetchApi {
               error -> completion.accept(error, shard.getStore().getGroup(groupId))));
     }
     return entryCount;
+  }
+
+  private void recordMemberFetch(OffsetFetchRequestGroup request, RequestContext context) {
+    if (request.memberId() == null || request.memberId().isEmpty() || request.topics() == null) {
+      return;
+    }
+    CoordinatorShard shard = router.findShard(request.groupId());
+    if (shard != null
+        && shard.getGroup(request.groupId()) instanceof ConsumerGroup group
+        && context.getAccess().isAllowedOnGroup(AclOperation.READ, request.groupId())) {
+      var partitions = new PartitionSet.Builder();
+      for (OffsetFetchRequestTopics requested : request.topics()) {
+        TopicImage topic = TopicReferences.findTopic(metadata.getImage(), context.getApiVersion(), requested.name(), requested.topicId());
+        if (topic != null && !requested.partitionIndexes().isEmpty()) {
+          partitions.addPartitions(topic.getId(), requested.partitionIndexes());
+        }
+      }
+      group.recordOffsetFetch(request.memberId(), partitions.build());
+    }
   }
 
   private static OffsetFetchRequestGroup convertToBatchedRequest(OffsetFetchRequestData request) {

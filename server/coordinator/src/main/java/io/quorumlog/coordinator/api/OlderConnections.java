@@ -19,7 +19,13 @@ public record OlderConnections(EventLoop loop) {
    * its connection was still open.
    */
   void dropOrRepeatRequest(RequestContext context, String reason, LongConsumer repetition) {
-    if (!context.getClientBehavior().abandonsTransactionOnDisconnection()) {
+    dropOrRepeatRequest(
+        context, !context.getClientBehavior().abandonsTransactionOnDisconnection(), reason, repetition);
+  }
+
+  /** Does the same for any request. {@code isRetried} tells whether its client would repeat it. */
+  void dropOrRepeatRequest(RequestContext context, boolean isRetried, String reason, LongConsumer repetition) {
+    if (isRetried) {
       context.closeConnection(reason);
       return;
     }

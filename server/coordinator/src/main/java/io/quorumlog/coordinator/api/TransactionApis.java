@@ -65,13 +65,17 @@ public final class TransactionApis {
   }
 
   public void initProducerId(InitProducerIdRequestData request, RequestContext context) {
+    submitInitRequest(request, context, context.getConnectionOpenNanos());
+  }
+
+  private void submitInitRequest(InitProducerIdRequestData request, RequestContext context, long connectionOpenNanos) {
     Consumer<Result> responder =
         context.containFailures(
             result -> {
               if (result.error() == TransactionCoordinator.SUPERSEDED_CONNECTION) {
-                context.closeConnection(
+                olderConnections.dropOrRepeatRequest(context, context.getClientBehavior().retriesInitProducerId(),
                     "%s may have been initialized on a newer connection than that of this InitProducerId request"
-                        .formatted(request.transactionalId()));
+                        .formatted(request.transactionalId()), liveNanos -> submitInitRequest(request, context, liveNanos));
                 return;
               }
               context.sendResponse(
@@ -95,8 +99,7 @@ public final class TransactionApis {
               coordinator.initProducer(
                   request.transactionalId(),
                   request.transactionTimeoutMs(),
-                  claimed.producerId() < 0 ? null : claimed,
-                  context.getConnectionOpenNanos(),
+                  claimed.producerId() < 0 ? null : claimed, connectionOpenNanos,
                   responder));
     }
   }

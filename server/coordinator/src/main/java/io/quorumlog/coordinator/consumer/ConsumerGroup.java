@@ -8,6 +8,7 @@ import io.quorumlog.coordinator.classic.MemberIds;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupSummary;
+import io.quorumlog.coordinator.group.MemberPositions;
 import io.quorumlog.coordinator.group.MemberSessions;
 import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership;
@@ -50,7 +51,7 @@ public final class ConsumerGroup extends Group {
     super(groupId, host);
     roster = new ConsumerRoster(membership);
     target = new TargetAssignment(this, host, assignments, roster, membership.generation());
-    lifecycle = new MemberLifecycle(host, roster, target, sessions, this::scheduleDeadline);
+    lifecycle = new MemberLifecycle(groupId, host, roster, target, sessions, this::scheduleDeadline);
   }
 
   /** Continues a group from its committed state. The time to give up partitions starts anew. */
@@ -81,6 +82,10 @@ public final class ConsumerGroup extends Group {
       RequestContext context,
       Consumer<ConsumerGroupHeartbeatResponseData> callback) {
     ConsumerGroupHeartbeatResponseData response = lifecycle.applyHeartbeat(request, owned, context);
+    if (!context.getClientBehavior().namesMemberInOffsetFetch()) {
+      // No request would show that this member has a current position again.
+      host.getMemberPositions().removeMember(groupId, request.memberId());
+    }
     commitChanges(
         error ->
             callback.accept(error == Errors.NONE ? response : createError(error, error.message())));
@@ -174,7 +179,8 @@ public final class ConsumerGroup extends Group {
 
   /**
    * A consumer's background thread adopts new epochs while its application still processes records
-   * of partitions that it has lost, so the current epoch does not prove ownership.
+   * of partitions that it has lost, so the current epoch does not prove ownership. Nor does
+   * ownership prove a current position, as {@link MemberPositions} explains.
    */
   @Override
   public Errors validateTransactionalCommit(
@@ -184,17 +190,41 @@ public final class ConsumerGroup extends Group {
       return error;
     }
     Member member = roster.getExistingMember(memberId);
-    PartitionSet owned = lifecycle.collectReportedPartitions(member);
+    MemberPositions.History history = host.getMemberPositions().getHistory(groupId, memberId);
+    PartitionSet adopted =
+        member.progress().collectHeldPartitions()
+            .subtract(lifecycle.getUnreportedPartitions(member).subtract(history.fetched()));
+    var outdated = new PartitionSet.Builder();
     for (TopicOffsets topic : offsets) {
       if (SubscribedTopics.maySubscribeTo(member, host.getImage().getTopic(topic.topicId()))) {
-        for (int partitionIndex : topic.partitionIndexes()) {
-          if (!owned.contains(new PartitionId(topic.topicId(), partitionIndex))) {
+        for (int rowIndex = 0; rowIndex < topic.partitionIndexes().length; rowIndex++) {
+          var partition = new PartitionId(topic.topicId(), topic.partitionIndexes()[rowIndex]);
+          if (!adopted.contains(partition)) {
             return Errors.STALE_MEMBER_EPOCH;
+          }
+          // A member without a known fetch may seek by itself, so only lack of progress counts.
+          if (history.lost().contains(partition)
+              && (history.hasFetched()
+                  || topic.offsets()[rowIndex] <= host.getCommittedOffset(groupId, partition).offset())) {
+            outdated.addPartition(partition.topicId(), partition.partitionIndex());
           }
         }
       }
     }
-    return Errors.NONE;
+    PartitionSet refused = outdated.build();
+    if (refused.isEmpty()) {
+      return Errors.NONE;
+    }
+    host.getMemberPositions().recordRefusal(groupId, memberId, refused);
+    return Errors.STALE_MEMBER_EPOCH;
+  }
+
+  /** Notes that an OffsetFetch request with {@code memberId} asks for {@code partitions}. */
+  public void recordOffsetFetch(String memberId, PartitionSet partitions) {
+    Member member = roster.getMember(memberId);
+    if (member != null) {
+      host.getMemberPositions().recordFetch(groupId, memberId, member.progress().collectHeldPartitions().intersect(partitions));
+    }
   }
 
   @Override

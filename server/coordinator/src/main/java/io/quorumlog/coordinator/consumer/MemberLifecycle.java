@@ -38,6 +38,7 @@ final class MemberLifecycle {
    */
   private static final int RECONCILING_INTERVAL_MILLIS = 200;
 
+  private final String groupId;
   private final GroupHost host;
   private final ConsumerRoster roster;
   private final TargetAssignment target;
@@ -55,11 +56,13 @@ final class MemberLifecycle {
   private boolean wasRemoved = true;
 
   MemberLifecycle(
+      String groupId,
       GroupHost host,
       ConsumerRoster roster,
       TargetAssignment target,
       MemberSessions sessions,
       LongConsumer deadlineScheduler) {
+    this.groupId = groupId;
     this.host = host;
     this.roster = roster;
     this.target = target;
@@ -92,9 +95,9 @@ final class MemberLifecycle {
         || revocationDeadlinesNanos.getOrDefault(member.memberId(), Group.NO_DEADLINE) <= nowNanos;
   }
 
-  /** Returns the partitions that {@code member} holds, except those that it is still adopting. */
-  PartitionSet collectReportedPartitions(Member member) {
-    return member.progress().collectHeldPartitions().subtract(unreported.getPartitions(member));
+  /** Returns the partitions that {@code member} is still adopting. */
+  PartitionSet getUnreportedPartitions(Member member) {
+    return unreported.getPartitions(member);
   }
 
   long getJoinConnectionNanos(String memberId) {
@@ -106,6 +109,7 @@ final class MemberLifecycle {
   }
 
   void removeMember(Member member) {
+    recordLostPartitions(member, Progress.INITIAL);
     roster.removeMember(member);
     target.handleRemoval(member);
     wasRemoved = true;
@@ -201,6 +205,7 @@ final class MemberLifecycle {
   /** Stores a member's progress, and renews its session. */
   Member setProgress(Member previous, Progress progress) {
     Member member = previous.withProgress(progress);
+    recordLostPartitions(previous, progress);
     roster.putMember(member);
     if (!progress.revoking().equals(previous.progress().revoking())) {
       revocationDeadlinesNanos.remove(member.memberId());
@@ -262,6 +267,8 @@ final class MemberLifecycle {
       setProgress(member, Reconciliation.resetProgress(member, STATIC_LEAVE_EPOCH));
       holds.removeHold(member.memberId());
     }
+    // A consumer that has left joins again only in a poll.
+    host.getMemberPositions().removeMember(groupId, member.memberId());
     return new ConsumerGroupHeartbeatResponseData()
         .setMemberId(member.memberId())
         .setMemberEpoch(requestEpoch);
@@ -315,6 +322,13 @@ final class MemberLifecycle {
       response.setAssignment(ConsumerMessages.createAssignment(progress.assigned()));
     }
     return response;
+  }
+
+  private void recordLostPartitions(Member previous, Progress next) {
+    if (!next.equals(previous.progress()) && !roster.isClassic(previous.memberId())) {
+      host.getMemberPositions().recordLoss(groupId, previous.memberId(),
+          previous.progress().collectHeldPartitions().subtract(next.collectHeldPartitions()));
+    }
   }
 
   /** A request with an earlier epoch shows that the member has missed its new partitions. */

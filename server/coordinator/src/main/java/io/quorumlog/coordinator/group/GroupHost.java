@@ -1,6 +1,8 @@
 package io.quorumlog.coordinator.group;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.ClassicMembership;
+import io.quorumlog.coordinator.state.CommittedOffset;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.metadata.ClusterImage;
@@ -21,6 +23,8 @@ public interface GroupHost {
   ClusterImage getImage();
 
   GroupMemory getMemory();
+
+  MemberPositions getMemberPositions();
 
   /** Returns the result of {@link GroupMemory#admitGrowth} for a group of this host. */
   default boolean admitGrowth(String groupId, long growthBytes, int existingMemberCount) {
@@ -55,6 +59,8 @@ public interface GroupHost {
   int getSilenceMillis(String groupId, String memberId);
 
   boolean hasCommittedOffsets(String groupId, PartitionSet partitions);
+
+  CommittedOffset getCommittedOffset(String groupId, PartitionId partition);
 
   /** Continues a group whose remaining members all use the classic protocol as a classic group. */
   void convertToClassicGroup(Group group, ClassicMembership membership);

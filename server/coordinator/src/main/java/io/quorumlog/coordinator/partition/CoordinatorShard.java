@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.partition;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.classic.ClassicGroup;
 import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.group.Group;
@@ -7,10 +8,12 @@ import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupLimits;
 import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.group.GroupSummary;
+import io.quorumlog.coordinator.group.MemberPositions;
 import io.quorumlog.coordinator.log.OffsetsLogReader;
 import io.quorumlog.coordinator.log.OffsetsLogTrimmer;
 import io.quorumlog.coordinator.log.OffsetsLogWriter;
 import io.quorumlog.coordinator.state.ClassicMembership;
+import io.quorumlog.coordinator.state.CommittedOffset;
 import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
@@ -59,6 +62,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
   private final TransactionCoordinator transactions;
   private final TransactionalCommits transactionalCommits;
   private final Consumer<Errors> failureHandler;
+  private final MemberPositions memberPositions = new MemberPositions();
 
   /** The groups that have members or uncommitted changes. All others are only in {@link #store}. */
   private final Map<String, Group> groupsById = new LinkedHashMap<>();
@@ -401,6 +405,17 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
   public boolean hasCommittedOffsets(String groupId, PartitionSet partitions) {
     StoredGroup stored = store.getGroup(groupId);
     return stored == null ? partitions.isEmpty() : stored.hasOffsets(partitions);
+  }
+
+  @Override
+  public CommittedOffset getCommittedOffset(String groupId, PartitionId partition) {
+    StoredGroup stored = store.getGroup(groupId);
+    return stored == null ? CommittedOffset.NONE : stored.getOffset(partition.topicId(), partition.partitionIndex());
+  }
+
+  @Override
+  public MemberPositions getMemberPositions() {
+    return memberPositions;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.quorumlog.coordinator.state;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.Since;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -23,13 +25,14 @@ public final class TransactionStore {
   /** The sum of the times in all {@link TransactionRecord.AgeTransactionalIds}. */
   private long clockMillis;
 
+  private final ExpiredIds expiredIds = new ExpiredIds();
   private long heapBytes;
 
   /** An id's state, and the value of {@link #clockMillis} at its last change. */
   record Entry(StoredTransaction transaction, long changeMillis) {}
 
   /** This store's part of a checkpoint. */
-  record Snapshot(long clockMillis, List<Entry> entries) {}
+  record Snapshot(long clockMillis, List<Entry> entries, @Since(value = FeatureLevels.TRANSACTION_RECOVERY, ignorable = true) List<ExpiredIds.Tombstone> tombstones) {}
 
   public @Nullable StoredTransaction getTransaction(String transactionalId) {
     Entry entry = entriesById.get(transactionalId);
@@ -38,6 +41,10 @@ public final class TransactionStore {
 
   public List<StoredTransaction> listTransactions() {
     return entriesById.values().stream().map(Entry::transaction).toList();
+  }
+
+  public ExpiredIds getExpiredIds() {
+    return expiredIds;
   }
 
   public int getIdCount() {
@@ -84,12 +91,13 @@ public final class TransactionStore {
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(clockMillis, List.copyOf(entriesById.values()));
+    return new Snapshot(clockMillis, List.copyOf(entriesById.values()), expiredIds.listTombstones());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
     clockMillis = snapshot.clockMillis();
     snapshot.entries().forEach(this::putEntry);
+    snapshot.tombstones().forEach(expiredIds::putTombstone);
   }
 
   private void putEntry(Entry entry) {
@@ -115,6 +123,7 @@ public final class TransactionStore {
       }
       if (!entry.transaction().isOpen()) {
         entries.remove();
+        expiredIds.addTransaction(entry.transaction());
         heapBytes -= HeapSizes.estimateTransaction(entry.transaction());
       }
     }

@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.transaction;
 
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.group.GroupMemory;
+import io.quorumlog.coordinator.state.ExpiredIds;
 import io.quorumlog.coordinator.state.HeapSizes;
 import io.quorumlog.coordinator.state.Participants;
 import io.quorumlog.coordinator.state.PartitionSet;
@@ -109,12 +110,11 @@ public final class TransactionCoordinator {
       callback.accept(Result.ofError(SUPERSEDED_CONNECTION));
     } else if (claimed != null
         && (state == null
-            || predatesUncleanElection(state)
-            || (!isRetry && !claimed.equals(state.producer())))) {
-      // A state that has expired or was lost may have had a successor of this instance.
+            ? mayHaveExpiredSuccessor(transactionalId, claimed)
+            : predatesUncleanElection(state) || (!isRetry && !claimed.equals(state.producer())))) {
       request.answer(Result.ofError(Errors.PRODUCER_FENCED));
     } else if (state == null) {
-      request.startEpoch(null, null, timeoutMillis);
+      request.startEpoch(null, claimed, timeoutMillis);
     } else if (state.phase() == Phase.PREPARED) {
       request.waitForChange();
     } else if (isRetry) {
@@ -352,12 +352,29 @@ public final class TransactionCoordinator {
     return producerId < 0 ? null : new ProducerIdentity(producerId, (short) 0);
   }
 
-  private boolean predatesUncleanElection(StoredTransaction state) {
-    return state.uncleanLeaderEpoch() != null
-        && state.uncleanLeaderEpoch() != host.getUncleanLeaderEpoch();
+  /**
+   * Decides for an id without a state. Without a tombstone either, {@code claimed} is taken for its
+   * last instance, as in Kafka, unless an unclean election may have lost the state.
+   */
+  private boolean mayHaveExpiredSuccessor(String transactionalId, ProducerIdentity claimed) {
+    ExpiredIds.Tombstone tombstone =
+        host.getStore().getTransactions().getExpiredIds().findTombstone(transactionalId);
+    if (tombstone == null) {
+      return host.getUncleanLeaderEpoch() != RecoveryState.NO_EPOCH;
+    }
+    return predatesUncleanElection(tombstone.uncleanLeaderEpoch())
+        || !(claimed.equals(tombstone.producer()) || claimed.equals(tombstone.previousProducer()));
   }
 
-  /** Like {@link #predatesUncleanElection}, but also true if {@code state} does not tell. */
+  private boolean predatesUncleanElection(StoredTransaction state) {
+    return predatesUncleanElection(state.uncleanLeaderEpoch());
+  }
+
+  private boolean predatesUncleanElection(@Nullable Integer storedLeaderEpoch) {
+    return storedLeaderEpoch != null && storedLeaderEpoch != host.getUncleanLeaderEpoch();
+  }
+
+  /** Like {@code predatesUncleanElection}, but also true if {@code state} does not tell. */
   private boolean mayPredateUncleanElection(StoredTransaction state) {
     return Objects.requireNonNullElse(state.uncleanLeaderEpoch(), RecoveryState.NO_EPOCH)
         != host.getUncleanLeaderEpoch();

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
@@ -66,6 +68,17 @@ class KafkaJsTransactionTest {
     scenario.runForMillis(1000);
 
     assertThat(readStableOffset().getResult()).isEqualTo(2);
+  }
+
+  @Test
+  void initializesOnConnectionThatIsOlderThanTheCoordinator() {
+    var request = new InitProducerIdRequestData().setTransactionalId(KEY).setTransactionTimeoutMs(60_000);
+
+    Outcome<InitProducerIdResponseData> outcome =
+        scenario.callClient(callback -> client.sendRequest(coordinatorId, request, KAFKAJS_VERSION, InitProducerIdResponseData.class, callback));
+
+    assertThat(outcome.getResult().errorCode()).isZero();
+    assertThat(outcome.getResult().producerEpoch()).isGreaterThan(producer.epoch());
   }
 
   @Test

@@ -1,0 +1,56 @@
+package io.quorumlog.coordinator.state;
+
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last instance of each recently expired transactional id. That instance may resume (KIP-360),
+ * while its predecessors stay fenced.
+ */
+public final class ExpiredIds {
+  /** Limits the heap of one offsets partition's tombstones to about 100 KB. */
+  private static final int MAX_TOMBSTONE_COUNT = 512;
+
+  /** In order of expiration. */
+  private final SequencedMap<UUID, Tombstone> tombstonesByIdHash = new LinkedHashMap<>();
+
+  /** Has the components of a {@link StoredTransaction} that identify its instance. */
+  public record Tombstone(
+      UUID idHash,
+      ProducerIdentity producer,
+      @Nullable ProducerIdentity previousProducer,
+      @Nullable Integer uncleanLeaderEpoch) {}
+
+  /** Returns the tombstone of the id's last expiration, even if the id has a state again. */
+  public @Nullable Tombstone findTombstone(String transactionalId) {
+    return tombstonesByIdHash.get(hashId(transactionalId));
+  }
+
+  void addTransaction(StoredTransaction expired) {
+    putTombstone(
+        new Tombstone(
+            hashId(expired.transactionalId()),
+            expired.producer(),
+            expired.previousProducer(),
+            expired.uncleanLeaderEpoch()));
+  }
+
+  void putTombstone(Tombstone tombstone) {
+    tombstonesByIdHash.putLast(tombstone.idHash(), tombstone);
+    if (tombstonesByIdHash.size() > MAX_TOMBSTONE_COUNT) {
+      tombstonesByIdHash.pollFirstEntry();
+    }
+  }
+
+  List<Tombstone> listTombstones() {
+    return List.copyOf(tombstonesByIdHash.values());
+  }
+
+  private static UUID hashId(String transactionalId) {
+    return UUID.nameUUIDFromBytes(transactionalId.getBytes(StandardCharsets.UTF_8));
+  }
+}
