@@ -15,7 +15,7 @@ Each id stores the unclean leader epoch of its offsets partition as of its produ
 | Skip a range of epochs | Not built. Each transaction of Java 4 takes one, so no range is large enough |
 | A new producer id at the next InitProducerId | Built. It needs no format, and applies at every level. Alone, it lets a running producer of the original protocol reuse transaction numbers |
 | Also fence running producers | Built, at level 9. A claimed identity is refused too, because the lost records may have named a successor |
-| Also abort their open transactions | Not built. Most elections lose nothing, and Flink loses the records of an aborted, pre-committed transaction. So an open transaction can still end, and its commit may be partial if the election did lose records |
+| Also abort their open transactions | Not built. Most elections lose nothing, and Flink loses the records of an aborted, pre-committed transaction. So an open transaction of Java can still commit, [wrongly](bugs/commit-ended-earlier-transaction.md) if the election did lose records |
 
 ## Only a coordinator proves that no marker will come
 

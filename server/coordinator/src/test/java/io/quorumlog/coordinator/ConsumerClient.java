@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -100,10 +100,25 @@ final class ConsumerClient {
 
   /** Fetches the offsets of {@link #owned} with this member's id, as the Java client does. */
   void fetchPositions() {
-    var group = new OffsetFetchRequestGroup().setGroupId(groupId).setMemberId(memberId).setMemberEpoch(memberEpoch);
-    owned.forEachTopic((topicId, indexes) -> group.topics().add(
-        new OffsetFetchRequestTopics().setTopicId(KafkaUuids.convertToKafka(topicId)).setPartitionIndexes(indexes)));
-    fixture.sendRequest(new OffsetFetchRequestData().setGroups(List.of(group)), 10, new OffsetFetchResponseData()).waitForResponse();
+    var group =
+        new OffsetFetchRequestGroup()
+            .setGroupId(groupId)
+            .setMemberId(memberId)
+            .setMemberEpoch(memberEpoch);
+    owned.forEachTopic(
+        (topicId, indexes) ->
+            group
+                .topics()
+                .add(
+                    new OffsetFetchRequestTopics()
+                        .setTopicId(KafkaUuids.convertToKafka(topicId))
+                        .setPartitionIndexes(indexes)));
+    fixture
+        .sendRequest(
+            new OffsetFetchRequestData().setGroups(List.of(group)),
+            10,
+            new OffsetFetchResponseData())
+        .waitForResponse();
   }
 
   Errors commitOffset(int epoch, int partitionIndex) {

@@ -182,7 +182,8 @@ class TransactionTest {
 
   @Test
   void refusesOutdatedPositionOfPartitionThatMemberHasRevokedAndRegained() {
-    assertThat(sendOffsetAs(regainPartitions("apache-kafka-java", 3))).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(sendOffsetAs(regainPartitions("apache-kafka-java", 3)))
+        .isEqualTo(Errors.ILLEGAL_GENERATION);
   }
 
   @Test
@@ -202,7 +203,8 @@ class TransactionTest {
   @Test
   @ExpectedToFail("no request of librdkafka shows that its application has the new position")
   void refusesOutdatedPositionOfLibrdkafka() {
-    assertThat(sendOffsetAs(regainPartitions("librdkafka", 7))).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(sendOffsetAs(regainPartitions("librdkafka", 7)))
+        .isEqualTo(Errors.ILLEGAL_GENERATION);
   }
 
   @Test
@@ -250,6 +252,19 @@ class TransactionTest {
   }
 
   @Test
+  void refusesCommitOfLibrdkafkaThatMayBeForLostTransaction() {
+    assertThat(commitAfterUncleanElection("librdkafka")).isEqualTo(Errors.PRODUCER_FENCED);
+    fixture.runForMillis(TIMEOUT_MILLIS + 1000);
+    assertThat(readStableOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  @ExpectedToFail("the participants are not asked, and a refusal would lose Flink's records")
+  void refusesCommitOfJavaThatMayBeForLostTransaction() {
+    assertThat(commitAfterUncleanElection("apache-kafka-java")).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
   void fencedInstanceStaysFencedAfterItsIdHasExpired() {
     startInstance(fixture, "transfers", usesVersion2);
     fixture.runForMillis(103_000);
@@ -288,10 +303,13 @@ class TransactionTest {
   void checkpointKeepsTombstoneOfExpiredId() {
     var store = new GroupStore();
     TransactionStore transactions = store.getTransactions();
-    transactions.applyRecord(new TransactionRecord.SetTransaction(StoredTransaction.createEmpty("idle", client.producer, null, TIMEOUT_MILLIS, 0)));
+    transactions.applyRecord(
+        new TransactionRecord.SetTransaction(
+            StoredTransaction.createEmpty("idle", client.producer, null, TIMEOUT_MILLIS, 0)));
     transactions.applyRecord(new TransactionRecord.AgeTransactionalIds(1, 0));
 
-    GroupStore restored = GroupStore.decodeCheckpoint(store.captureCheckpoint(FeatureLevels.LATEST).get());
+    GroupStore restored =
+        GroupStore.decodeCheckpoint(store.captureCheckpoint(FeatureLevels.LATEST).get());
 
     assertThat(restored.getTransactions().getExpiredIds().findTombstone("idle"))
         .isNotNull()
@@ -661,7 +679,9 @@ class TransactionTest {
         .toList();
   }
 
-  /** Returns a member that has lost and regained all partitions, and has fetched no offset since. */
+  /**
+   * Returns a member that has lost and regained all partitions, and has fetched no offset since.
+   */
   private ConsumerClient regainPartitions(String softwareName, long interimOffset) {
     fixture.clientSoftwareName = softwareName;
     var member = new ConsumerClient(fixture, "first");
@@ -681,6 +701,16 @@ class TransactionTest {
     client.member.memberId = member.memberId;
     client.member.generation = member.memberEpoch;
     return client.sendOffset(5);
+  }
+
+  /** Leaves the state that the loss of an abort and of the next transaction's start leaves too. */
+  private Errors commitAfterUncleanElection(String softwareName) {
+    fixture.clientSoftwareName = softwareName;
+    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST));
+    TransactionClient running = startInstance(fixture, "running", /* usesVersion2= */ false);
+    assertThat(running.sendOffset(1)).isEqualTo(Errors.NONE);
+    electUncleanly();
+    return running.endTransaction(true);
   }
 
   private void electUncleanly() {

@@ -127,6 +127,11 @@ public enum ClientBehavior {
     return this == KAFKAJS;
   }
 
+  /** Whether the producer may be Flink's, which cannot write a pre-committed transaction again. */
+  public boolean mayPrecommitTransactions() {
+    return this == JAVA || this == UNNAMED;
+  }
+
   /** Whether InitProducerId is known to be repeated on a new connection. */
   public boolean retriesInitProducerId() {
     return this == JAVA || this == LIBRDKAFKA;

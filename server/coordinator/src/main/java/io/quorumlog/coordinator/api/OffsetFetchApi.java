@@ -157,7 +157,12 @@ public final class OffsetFetchApi {
         && context.getAccess().isAllowedOnGroup(AclOperation.READ, request.groupId())) {
       var partitions = new PartitionSet.Builder();
       for (OffsetFetchRequestTopics requested : request.topics()) {
-        TopicImage topic = TopicReferences.findTopic(metadata.getImage(), context.getApiVersion(), requested.name(), requested.topicId());
+        TopicImage topic =
+            TopicReferences.findTopic(
+                metadata.getImage(),
+                context.getApiVersion(),
+                requested.name(),
+                requested.topicId());
         if (topic != null && !requested.partitionIndexes().isEmpty()) {
           partitions.addPartitions(topic.getId(), requested.partitionIndexes());
         }

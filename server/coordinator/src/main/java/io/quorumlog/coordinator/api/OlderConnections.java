@@ -20,11 +20,15 @@ public record OlderConnections(EventLoop loop) {
    */
   void dropOrRepeatRequest(RequestContext context, String reason, LongConsumer repetition) {
     dropOrRepeatRequest(
-        context, !context.getClientBehavior().abandonsTransactionOnDisconnection(), reason, repetition);
+        context,
+        !context.getClientBehavior().abandonsTransactionOnDisconnection(),
+        reason,
+        repetition);
   }
 
   /** Does the same for any request. {@code isRetried} tells whether its client would repeat it. */
-  void dropOrRepeatRequest(RequestContext context, boolean isRetried, String reason, LongConsumer repetition) {
+  void dropOrRepeatRequest(
+      RequestContext context, boolean isRetried, String reason, LongConsumer repetition) {
     if (isRetried) {
       context.closeConnection(reason);
       return;

@@ -68,14 +68,18 @@ public final class TransactionApis {
     submitInitRequest(request, context, context.getConnectionOpenNanos());
   }
 
-  private void submitInitRequest(InitProducerIdRequestData request, RequestContext context, long connectionOpenNanos) {
+  private void submitInitRequest(
+      InitProducerIdRequestData request, RequestContext context, long connectionOpenNanos) {
     Consumer<Result> responder =
         context.containFailures(
             result -> {
               if (result.error() == TransactionCoordinator.SUPERSEDED_CONNECTION) {
-                olderConnections.dropOrRepeatRequest(context, context.getClientBehavior().retriesInitProducerId(),
+                olderConnections.dropOrRepeatRequest(
+                    context,
+                    context.getClientBehavior().retriesInitProducerId(),
                     "%s may have been initialized on a newer connection than that of this InitProducerId request"
-                        .formatted(request.transactionalId()), liveNanos -> submitInitRequest(request, context, liveNanos));
+                        .formatted(request.transactionalId()),
+                    liveNanos -> submitInitRequest(request, context, liveNanos));
                 return;
               }
               context.sendResponse(
@@ -99,7 +103,8 @@ public final class TransactionApis {
               coordinator.initProducer(
                   request.transactionalId(),
                   request.transactionTimeoutMs(),
-                  claimed.producerId() < 0 ? null : claimed, connectionOpenNanos,
+                  claimed.producerId() < 0 ? null : claimed,
+                  connectionOpenNanos,
                   responder));
     }
   }
@@ -194,6 +199,7 @@ public final class TransactionApis {
                 new ProducerIdentity(request.producerId(), request.producerEpoch()),
                 request.committed(),
                 context.getApiVersion() >= FIRST_END_VERSION_WITH_NEW_EPOCH,
+                context.getClientBehavior().mayPrecommitTransactions(),
                 connectionOpenNanos,
                 responder));
   }

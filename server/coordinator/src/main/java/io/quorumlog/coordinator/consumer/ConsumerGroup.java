@@ -51,7 +51,8 @@ public final class ConsumerGroup extends Group {
     super(groupId, host);
     roster = new ConsumerRoster(membership);
     target = new TargetAssignment(this, host, assignments, roster, membership.generation());
-    lifecycle = new MemberLifecycle(groupId, host, roster, target, sessions, this::scheduleDeadline);
+    lifecycle =
+        new MemberLifecycle(groupId, host, roster, target, sessions, this::scheduleDeadline);
   }
 
   /** Continues a group from its committed state. The time to give up partitions starts anew. */
@@ -192,7 +193,9 @@ public final class ConsumerGroup extends Group {
     Member member = roster.getExistingMember(memberId);
     MemberPositions.History history = host.getMemberPositions().getHistory(groupId, memberId);
     PartitionSet adopted =
-        member.progress().collectHeldPartitions()
+        member
+            .progress()
+            .collectHeldPartitions()
             .subtract(lifecycle.getUnreportedPartitions(member).subtract(history.fetched()));
     var outdated = new PartitionSet.Builder();
     for (TopicOffsets topic : offsets) {
@@ -205,7 +208,8 @@ public final class ConsumerGroup extends Group {
           // A member without a known fetch may seek by itself, so only lack of progress counts.
           if (history.lost().contains(partition)
               && (history.hasFetched()
-                  || topic.offsets()[rowIndex] <= host.getCommittedOffset(groupId, partition).offset())) {
+                  || topic.offsets()[rowIndex]
+                      <= host.getCommittedOffset(groupId, partition).offset())) {
             outdated.addPartition(partition.topicId(), partition.partitionIndex());
           }
         }
@@ -223,7 +227,9 @@ public final class ConsumerGroup extends Group {
   public void recordOffsetFetch(String memberId, PartitionSet partitions) {
     Member member = roster.getMember(memberId);
     if (member != null) {
-      host.getMemberPositions().recordFetch(groupId, memberId, member.progress().collectHeldPartitions().intersect(partitions));
+      host.getMemberPositions()
+          .recordFetch(
+              groupId, memberId, member.progress().collectHeldPartitions().intersect(partitions));
     }
   }
 

@@ -326,8 +326,11 @@ final class MemberLifecycle {
 
   private void recordLostPartitions(Member previous, Progress next) {
     if (!next.equals(previous.progress()) && !roster.isClassic(previous.memberId())) {
-      host.getMemberPositions().recordLoss(groupId, previous.memberId(),
-          previous.progress().collectHeldPartitions().subtract(next.collectHeldPartitions()));
+      host.getMemberPositions()
+          .recordLoss(
+              groupId,
+              previous.memberId(),
+              previous.progress().collectHeldPartitions().subtract(next.collectHeldPartitions()));
     }
   }
 

@@ -46,7 +46,8 @@ public final class MemberPositions {
     History history = getHistory(groupId, memberId);
     putHistory(
         new Key(groupId, memberId),
-        new History(history.fetched().union(partitions), history.lost().subtract(partitions), true));
+        new History(
+            history.fetched().union(partitions), history.lost().subtract(partitions), true));
   }
 
   public void recordLoss(String groupId, String memberId, PartitionSet partitions) {
@@ -69,8 +70,7 @@ public final class MemberPositions {
     History history = getHistory(groupId, memberId);
     putHistory(
         new Key(groupId, memberId),
-        new History(
-            history.fetched(), history.lost().subtract(partitions), history.hasFetched()));
+        new History(history.fetched(), history.lost().subtract(partitions), history.hasFetched()));
   }
 
   public void removeMember(String groupId, String memberId) {

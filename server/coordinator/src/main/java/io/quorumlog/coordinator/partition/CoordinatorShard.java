@@ -410,7 +410,9 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
   @Override
   public CommittedOffset getCommittedOffset(String groupId, PartitionId partition) {
     StoredGroup stored = store.getGroup(groupId);
-    return stored == null ? CommittedOffset.NONE : stored.getOffset(partition.topicId(), partition.partitionIndex());
+    return stored == null
+        ? CommittedOffset.NONE
+        : stored.getOffset(partition.topicId(), partition.partitionIndex());
   }
 
   @Override

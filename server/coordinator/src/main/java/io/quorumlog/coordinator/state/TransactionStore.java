@@ -32,7 +32,11 @@ public final class TransactionStore {
   record Entry(StoredTransaction transaction, long changeMillis) {}
 
   /** This store's part of a checkpoint. */
-  record Snapshot(long clockMillis, List<Entry> entries, @Since(value = FeatureLevels.TRANSACTION_RECOVERY, ignorable = true) List<ExpiredIds.Tombstone> tombstones) {}
+  record Snapshot(
+      long clockMillis,
+      List<Entry> entries,
+      @Since(value = FeatureLevels.TRANSACTION_RECOVERY, ignorable = true)
+          List<ExpiredIds.Tombstone> tombstones) {}
 
   public @Nullable StoredTransaction getTransaction(String transactionalId) {
     Entry entry = entriesById.get(transactionalId);
@@ -91,7 +95,8 @@ public final class TransactionStore {
   }
 
   Snapshot createSnapshot() {
-    return new Snapshot(clockMillis, List.copyOf(entriesById.values()), expiredIds.listTombstones());
+    return new Snapshot(
+        clockMillis, List.copyOf(entriesById.values()), expiredIds.listTombstones());
   }
 
   void restoreSnapshot(Snapshot snapshot) {

@@ -176,12 +176,14 @@ public final class TransactionCoordinator {
    *
    * @param incrementsEpoch whether the producer continues with a new epoch, as in {@code
    *     transaction.version=2}. Otherwise only its connection can show that a request is late.
+   * @param mayBePrecommitted whether refusing the commit may lose records that have no other source
    */
   public void endTransaction(
       String transactionalId,
       ProducerIdentity producer,
       boolean isCommit,
       boolean incrementsEpoch,
+      boolean mayBePrecommitted,
       long connectionOpenNanos,
       Consumer<Result> callback) {
     var request =
@@ -194,6 +196,7 @@ public final class TransactionCoordinator {
                     producer,
                     isCommit,
                     incrementsEpoch,
+                    mayBePrecommitted,
                     connectionOpenNanos,
                     callback));
     StoredTransaction state = findState(transactionalId);
@@ -211,6 +214,12 @@ public final class TransactionCoordinator {
     } else if (state.phase() == Phase.ONGOING) {
       if (!incrementsEpoch && active != null && connectionOpenNanos < active.connectionOpenNanos) {
         callback.accept(Result.ofError(SUPERSEDED_CONNECTION));
+      } else if (isCommit
+          && !incrementsEpoch
+          && !mayBePrecommitted
+          && predatesUncleanElection(state)) {
+        // The request may be for a later transaction of this epoch, whose records were lost.
+        request.answer(Result.ofError(Errors.PRODUCER_FENCED));
       } else {
         request.prepareOutcome(state, isCommit, incrementsEpoch);
       }

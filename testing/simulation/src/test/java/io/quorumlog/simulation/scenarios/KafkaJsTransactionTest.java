@@ -72,10 +72,18 @@ class KafkaJsTransactionTest {
 
   @Test
   void initializesOnConnectionThatIsOlderThanTheCoordinator() {
-    var request = new InitProducerIdRequestData().setTransactionalId(KEY).setTransactionTimeoutMs(60_000);
+    var request =
+        new InitProducerIdRequestData().setTransactionalId(KEY).setTransactionTimeoutMs(60_000);
 
     Outcome<InitProducerIdResponseData> outcome =
-        scenario.callClient(callback -> client.sendRequest(coordinatorId, request, KAFKAJS_VERSION, InitProducerIdResponseData.class, callback));
+        scenario.callClient(
+            callback ->
+                client.sendRequest(
+                    coordinatorId,
+                    request,
+                    KAFKAJS_VERSION,
+                    InitProducerIdResponseData.class,
+                    callback));
 
     assertThat(outcome.getResult().errorCode()).isZero();
     assertThat(outcome.getResult().producerEpoch()).isGreaterThan(producer.epoch());
