@@ -55,13 +55,15 @@ groups:
         annotations:
           summary: "A certificate in the {{ $labels.store }} store of {{ $labels.instance }} expires within 14 days."
       - alert: QuorumlogConsumerLagGrowing
+        # Only the upper bound counts partitions without a commit. Exclude groups that store their offsets elsewhere.
         expr: >-
           (quorumlog_group_lag > 100000 and deriv(quorumlog_group_lag[10m]) > 0)
           or (quorumlog_group_lag_lower_bound > 100000 and deriv(quorumlog_group_lag_lower_bound[10m]) > 0)
+          or (quorumlog_group_lag_upper_bound > 100000 and deriv(quorumlog_group_lag_upper_bound[10m]) > 0)
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Group {{ $labels.group }} falls behind in topic {{ $labels.topic }}."
+          summary: "Group {{ $labels.group }} falls behind in topic {{ $labels.topic }}, or does not commit."
       - alert: QuorumlogTransactionHangs
         # The default of transaction.max.timeout.ms.
         expr: quorumlog_lag_oldest_transaction_seconds > 900

@@ -72,7 +72,7 @@ final class ControllerEndpoints {
     handlers.put(
         "/partitions.json",
         query ->
-            exportPartitions(query.getOrDefault("query", ""), "true".equals(query.get("all"))));
+            exportPartitions(query.getOrDefault("query", ""), query.getOrDefault("sort", ""), "true".equals(query.get("all"))));
     handlers.putAll(DashboardFiles.createHandlers());
     return handlers;
   }
@@ -108,11 +108,11 @@ final class ControllerEndpoints {
             lag));
   }
 
-  private Response exportPartitions(String query, boolean listsAll) throws Exception {
+  private Response exportPartitions(String query, String sort, boolean listsAll) throws Exception {
     ClusterImage image = readImage();
     return Response.ofJson(
         PartitionLookup.findPartitions(
-            image, readObservations(image).unreachableBrokerIds(), query, listsAll));
+            image, readObservations(image).unreachableBrokerIds(), query, sort, listsAll));
   }
 
   private Observations readObservations(ClusterImage image) throws Exception {

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -153,6 +154,74 @@ class DashboardAccuracyTest {
       Clients.waitUntil(
           "the loss has ended", () -> !browser.readText("failovers").contains("continues"));
       assertThat(browser.readText("failovers")).contains("Broker 3 was fenced", "catch-up");
+    }
+  }
+
+  @Test
+  void marksEveryBlockedGroupAndRanksByUpperBound() throws Exception {
+    try (TemporaryCluster cluster = TemporaryCluster.start(1, 3, Map.of());
+        var browser = new DashboardBrowser();
+        Admin admin = Clients.createAdmin(cluster);
+        var producer = Clients.createProducer(cluster, Map.of());
+        var older = Clients.createProducer(cluster, Map.of("transactional.id", "older"));
+        var newer = Clients.createProducer(cluster, Map.of("transactional.id", "newer"))) {
+      for (String topic : List.of("first", "second", "partial", "small")) {
+        Clients.createTopic(cluster, topic, 2);
+        admin
+            .alterConsumerGroupOffsets(
+                topic + "-group", Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(0)))
+            .all()
+            .get();
+      }
+      for (var transactional : List.of(older, newer)) {
+        transactional.initTransactions();
+        transactional.beginTransaction();
+        String topic = transactional.equals(older) ? "first" : "second";
+        transactional.send(new ProducerRecord<>(topic, 0, null, "open")).get();
+      }
+      for (int index = 0; index < 10; index++) {
+        producer.send(new ProducerRecord<>("second", 0, null, "blocked")).get();
+        producer.send(new ProducerRecord<>("partial", 1, null, "uncommitted")).get();
+      }
+      for (int index = 0; index < 2; index++) {
+        producer.send(new ProducerRecord<>("small", 0, null, "value")).get();
+      }
+
+      browser.openPage(cluster.getDirectory().readHttpUrl(Topology.FIRST_CONTROLLER_ID));
+      // Each row is a group, its topic, its lag and that of its worst partition.
+      String expectedRows =
+          "second-groupsecond0 + 11 blocked0"
+              + "partial-grouppartialunknown (0 to 10)unknown"
+              + "small-groupsmall22"
+              + "first-groupfirst0 + 1 blocked0";
+      browser.waitForText("groups", expectedRows);
+      browser.driver.findElement(By.cssSelector("#groups th.number .sort")).click();
+      browser.waitForText("groups", expectedRows);
+    }
+  }
+
+  @Test
+  void showsUnknownRiskAndUnobservedTimesAfterLossOfQuorum() throws Exception {
+    try (TemporaryCluster cluster = TemporaryCluster.start(3, 3, Map.of());
+        var browser = new DashboardBrowser()) {
+      Clients.createTopic(cluster, "orders", 1);
+      int observerId = CONTROLLER_IDS.getFirst();
+      browser.openPage(cluster.getDirectory().readHttpUrl(observerId));
+      browser.waitForText("status", "Healthy");
+      cluster.killNode(CONTROLLER_IDS.get(1));
+      cluster.killNode(CONTROLLER_IDS.get(2));
+      browser.waitForText("status", "knows no active controller");
+      browser.driver.findElement(By.cssSelector("[data-query='at risk']")).click();
+      browser.waitForText("lookup", "Unknown without an active controller.");
+
+      cluster.killNode(3);
+      cluster.killNode(observerId);
+      cluster.getProcesses().spawnNodes(CONTROLLER_IDS.stream().map(cluster::getNode).toList());
+      Clients.waitUntil(
+          "it is ready", () -> NodeHttp.fetchReadinessStatus(cluster, observerId) == 200);
+      browser.openPage(cluster.getDirectory().readHttpUrl(observerId));
+      browser.waitForText("down", "before 2");
+      browser.waitForText("failovers", "election unknown");
     }
   }
 

@@ -33,6 +33,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 
 /** The page with synthetic data of the design size, and with the longest legal names. */
 class DashboardScaleTest {
@@ -92,6 +93,42 @@ class DashboardScaleTest {
   }
 
   @Test
+  void sortsAllMatchesInsteadOfFetchedRows() throws Exception {
+    try (var browser = new DashboardBrowser()) {
+      browser.openPage(startServer(createImage()));
+      browser.waitForText("partitions", "Showing 100 of 1,500.");
+      browser.driver.findElement(By.cssSelector("[data-query='at risk']")).click();
+      browser.waitForText("lookup", "Showing 200 of 1,500.");
+      for (String tableId : List.of("lookup", "partitions")) {
+        String lastHeading = tableId.equals("lookup") ? "Hosts" : "ISR";
+        browser.driver.findElement(By.cssSelector("#" + tableId + " .sort")).sendKeys(Keys.ENTER);
+        browser.waitForText(tableId, lastHeading + "topic-26-49under");
+        Clients.waitUntil(
+            "the heading shows the order",
+            () -> browser.countElements("#" + tableId + " [aria-sort=ascending]") == 1);
+        browser.driver.switchTo().activeElement().sendKeys(Keys.ENTER);
+        browser.waitForText(tableId, lastHeading + "topic-3677-0under");
+      }
+      browser.driver.findElement(By.cssSelector("#busy-topics .sort")).click();
+      browser.waitForText("busy-topics", "Only the top 20 are sorted.");
+    }
+  }
+
+  @Test
+  void findsPartitionInAnyCaseAndReportsFailedSearch() throws Exception {
+    try (var browser = new DashboardBrowser()) {
+      browser.openPage(startServer(createImage()));
+      browser.driver.findElement(By.id("lookup-query")).sendKeys("Topic-3999-4");
+      browser.waitForText("lookup", "Hoststopic-3999-4healthy");
+      assertThat(browser.countElements("#lookup tbody tr")).isEqualTo(1);
+
+      browser.driver.executeScript("window.fetch = async () => { throw new Error('refused'); };");
+      browser.driver.findElement(By.id("lookup-query")).sendKeys("1");
+      browser.waitForText("lookup", "Unknown: the search failed (refused).");
+    }
+  }
+
+  @Test
   void showsLagOnNarrowScreenAndKeepsItWhileStale() throws Exception {
     try (var browser = new DashboardBrowser()) {
       browser.driver.executeCdpCommand(
@@ -126,7 +163,7 @@ class DashboardScaleTest {
         query ->
             Response.ofJson(
                 PartitionLookup.findPartitions(
-                    image, Set.of(), query.get("query"), query.containsKey("all"))));
+                    image, Set.of(), query.get("query"), query.getOrDefault("sort", ""), query.containsKey("all"))));
     List<ClusterLag.GroupLag> groups =
         createRows(
             24_000,
@@ -136,7 +173,7 @@ class DashboardScaleTest {
                     getName("topic", index % TOPIC_COUNT),
                     24_000 - index,
                     24_000L - index,
-                    1));
+                    1, 0));
     handlers.put(
         "/lag.json", _ -> Response.ofJson(new ClusterLag(groups, Map.of(), 0, 0, 0, null)));
     List<BalancerStatus.Change> changes =

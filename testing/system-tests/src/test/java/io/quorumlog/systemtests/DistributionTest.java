@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -57,6 +58,17 @@ class DistributionTest {
     assertThat(runProgram((usesArchive ? installation : checkout).resolve("bin/quorumlog"), "demo"))
         .contains("SIGKILL broker", "SIGKILL active controller")
         .containsPattern("Acknowledged ([\\d,]{5,}) records; a consumer group verified \\1,");
+  }
+
+  @Test
+  void containsEveryFileThatReadmeLinksTo() throws Exception {
+    assertThat(
+            Pattern.compile("]\\(([^):#]+)[)#]")
+                .matcher(Files.readString(installation.resolve("README.md")))
+                .results()
+                .map(link -> installation.resolve(link.group(1))))
+        .isNotEmpty()
+        .allSatisfy(target -> assertThat(target).exists());
   }
 
   @Test

@@ -140,6 +140,11 @@ class MonitoringTest {
   }
 
   @Test
+  void alertsOnBacklogOfGroupWithoutCommits() throws Exception {
+    assertThat(runPromtool("", "test", "rules", "src/test/resources/lag-alert-test.yml")).isZero();
+  }
+
+  @Test
   void reportsHealth() throws Exception {
     for (int nodeId : List.of(1, CONTROLLER_ID)) {
       assertThat(fetchText(nodeId, "/health/live")).isEqualTo("ok\n");

@@ -209,20 +209,23 @@ final class FailoverHistory {
     if (leaderId == nodeId) {
       recordActiveOffset(0);
     }
-    if (lastLeaderId != Voter.NO_LEADER && leaderEpoch != lastLeaderEpoch) {
-      boolean wasPaused = wasPausedSince(startNanos);
+    boolean knowsPredecessor = lastLeaderId != Voter.NO_LEADER;
+    // The first leader that a process learns of may be an old one, unless it is this controller.
+    // The election of epoch 1 forms the cluster, and is no failover.
+    if (knowsPredecessor ? leaderEpoch != lastLeaderEpoch : leaderId == nodeId && leaderEpoch > 1) {
+      boolean isStartUnknown = !knowsPredecessor || wasPausedSince(startNanos);
       completedFailovers.add(
           new Failover(
               "epoch-" + leaderEpoch,
               leaderId,
-              leaderId == nodeId && !wasPaused,
+              leaderId == nodeId && !isStartUnknown,
               convertToWallClock(startNanos),
               "Controller %d was elected".formatted(leaderId),
-              "It leads epoch %d, after controller %d.".formatted(leaderEpoch, lastLeaderId),
+              knowsPredecessor ? "It leads epoch %d, after controller %d.".formatted(leaderEpoch, lastLeaderId) : "It leads epoch %d.".formatted(leaderEpoch),
               null,
-              leaderLossNanos == null
+              leaderLossNanos == null && knowsPredecessor
                   ? List.of()
-                  : List.of(new Failover.Phase("election", wasPaused ? null : nanos - startNanos)),
+                  : List.of(new Failover.Phase("election", isStartUnknown ? null : nanos - startNanos)),
               null));
     }
     lastLeaderId = leaderId;

@@ -4,7 +4,6 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.TopicImage;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -16,7 +15,7 @@ import java.util.stream.IntStream;
 /**
  * The contents of {@code /partitions.json}.
  *
- * @param partitions the first of the {@code matchCount} matches, the worst first
+ * @param partitions the first of the {@code matchCount} matches
  */
 public record PartitionLookup(int matchCount, List<PartitionRow> partitions) {
   private static final int MAX_ROW_COUNT = 200;
@@ -27,18 +26,20 @@ public record PartitionLookup(int matchCount, List<PartitionRow> partitions) {
   /**
    * Finds the partitions that {@code query} names: {@code TOPIC}, {@code TOPIC-INDEX}, {@code
    * broker ID} or {@code at risk}. A name such as {@code orders-1} can match in both of the first
-   * two ways. Any other query finds the topics whose names contain it, in any case.
+   * two ways. Any other query finds the topics whose names contain it, and the partitions whose
+   * names end with it, in any case.
    *
+   * @param sort the order of all matches, as in {@link PartitionOrder#createComparator}
    * @param listsAll whether all matches are listed, instead of a bounded number
    */
   public static PartitionLookup findPartitions(
-      ClusterImage image, Set<Integer> unreachableBrokerIds, String query, boolean listsAll) {
+      ClusterImage image, Set<Integer> unreachableBrokerIds, String query, String sort, boolean listsAll) {
     List<PartitionId> matches = new ArrayList<>();
     Matcher partition = PARTITION.matcher(query);
-    TopicImage prefixTopic = partition.matches() ? image.getTopic(partition.group(1)) : null;
-    if (prefixTopic != null
-        && Integer.parseInt(partition.group(2)) < prefixTopic.getPartitionCount()) {
-      matches.add(new PartitionId(prefixTopic.getId(), Integer.parseInt(partition.group(2))));
+    boolean hasIndex = partition.matches();
+    TopicImage prefixTopic = hasIndex ? image.getTopic(partition.group(1)) : null;
+    if (prefixTopic != null) {
+      addPartition(prefixTopic, Integer.parseInt(partition.group(2)), matches);
     }
     TopicImage topic = image.getTopic(query);
     if (topic != null) {
@@ -52,8 +53,11 @@ public record PartitionLookup(int matchCount, List<PartitionRow> partitions) {
     if (matches.isEmpty() && !query.isEmpty()) {
       String text = query.toLowerCase(Locale.ROOT);
       for (TopicImage candidate : image.getTopics()) {
-        if (selectsRisk || candidate.getName().toLowerCase(Locale.ROOT).contains(text)) {
+        String name = candidate.getName().toLowerCase(Locale.ROOT);
+        if (selectsRisk || name.contains(text)) {
           addPartitions(candidate, matches);
+        } else if (hasIndex && name.endsWith(partition.group(1).toLowerCase(Locale.ROOT))) {
+          addPartition(candidate, Integer.parseInt(partition.group(2)), matches);
         }
       }
     }
@@ -61,10 +65,16 @@ public record PartitionLookup(int matchCount, List<PartitionRow> partitions) {
         matches.stream()
             .map(id -> describePartition(image, unreachableBrokerIds, id))
             .filter(row -> !selectsRisk || row.condition() != PartitionCondition.HEALTHY)
-            .sorted(Comparator.comparing(PartitionRow::condition))
+            .sorted(PartitionOrder.createComparator(image, sort))
             .toList();
     return new PartitionLookup(
         rows.size(), listsAll ? rows : rows.subList(0, Math.min(rows.size(), MAX_ROW_COUNT)));
+  }
+
+  private static void addPartition(TopicImage topic, int index, List<PartitionId> partitionIds) {
+    if (index < topic.getPartitionCount()) {
+      partitionIds.add(new PartitionId(topic.getId(), index));
+    }
   }
 
   private static void addPartitions(TopicImage topic, List<PartitionId> partitionIds) {

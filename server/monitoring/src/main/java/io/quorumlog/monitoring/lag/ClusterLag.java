@@ -37,9 +37,11 @@ public record ClusterLag(
    * @param maxLag adds all records of the partitions without a commit. It is null if a partition or
    *     the group's offsets were not reported.
    * @param maxPartitionLag the largest part of {@code minLag}
+   * @param blockedRecordCount the unconsumed records beyond the stable offsets of the reported
+   *     partitions. Open transactions withhold them, so neither bound includes them.
    */
   public record GroupLag(
-      String groupId, String topic, long minLag, @Nullable Long maxLag, long maxPartitionLag) {
+      String groupId, String topic, long minLag, @Nullable Long maxLag, long maxPartitionLag, long blockedRecordCount) {
     /** Returns null if the lag is unknown. */
     @JsonProperty("lag")
     public @Nullable Long getLag() {

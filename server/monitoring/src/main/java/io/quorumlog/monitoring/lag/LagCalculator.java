@@ -45,6 +45,7 @@ final class LagCalculator {
     final @Nullable LedPartition[] partitions;
     int missingCount;
     long recordCount;
+    long blockedRecordCount;
     long endOffsetSum;
 
     TopicRanges(TopicImage topic) {
@@ -56,6 +57,7 @@ final class LagCalculator {
       partitions[partition.partitionId().partitionIndex()] = partition;
       missingCount--;
       recordCount += partition.stableOffset() - partition.startOffset();
+      blockedRecordCount += partition.highWatermark() - partition.stableOffset();
       endOffsetSum += partition.highWatermark();
     }
   }
@@ -110,7 +112,7 @@ final class LagCalculator {
           && admitRow(row.groupId(), 0)) {
         rowsByKey.put(
             List.of(row.groupId(), row.topic()),
-            new GroupLag(row.groupId(), row.topic(), 0, null, 0));
+            new GroupLag(row.groupId(), row.topic(), 0, null, 0, 0));
       }
     }
     for (GroupOffsets group : groups) {
@@ -155,6 +157,7 @@ final class LagCalculator {
     long minLag = 0;
     long maxPartitionLag = 0;
     long uncommittedRecordCount = ranges.recordCount;
+    long blockedRecordCount = ranges.blockedRecordCount;
     boolean isBounded = ranges.missingCount == 0;
     for (int rowIndex = 0; rowIndex < group.offsets().length; rowIndex++) {
       int partitionIndex = group.partitionIndexes()[rowIndex];
@@ -169,6 +172,9 @@ final class LagCalculator {
         minLag += lag;
         maxPartitionLag = Math.max(maxPartitionLag, lag);
         uncommittedRecordCount -= partition.stableOffset() - partition.startOffset();
+        // A read_uncommitted consumer commits offsets beyond the stable offset.
+        blockedRecordCount -=
+            Math.max(0, Math.min(offset, partition.highWatermark()) - partition.stableOffset());
       }
     }
     return new GroupLag(
@@ -176,7 +182,8 @@ final class LagCalculator {
         topic.getName(),
         minLag,
         isBounded ? minLag + uncommittedRecordCount : null,
-        maxPartitionLag);
+        maxPartitionLag,
+        blockedRecordCount);
   }
 
   private TopicRanges getRanges(TopicImage topic) {

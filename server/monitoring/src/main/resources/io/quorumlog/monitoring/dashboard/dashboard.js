@@ -1,5 +1,5 @@
 // Polls the controller, and renders the sections from its latest answers.
-import { changeSortOrder, createElement, formatTime, renderSection } from "./elements.js";
+import { changeSortOrder, createElement, formatTime, getSortParameter, renderSection } from "./elements.js";
 import {
   renderBrokers, renderControllers, renderFailovers, renderLookup, renderPartitionsAtRisk, renderStatus, renderTotals,
 } from "./health.js";
@@ -11,11 +11,11 @@ const DETAIL_INTERVAL_MILLIS = 5000;
 const LAG_TIMEOUT_MILLIS = 10_000;
 
 const lookupInput = document.getElementById("lookup-query");
+const lookupsByTableId = new Map();
 // The last view stays on the page, marked as stale, while viewError is set. The others are null while unknown.
 let view = null;
 let viewError = null;
 let lag = null;
-let lookup = null;
 let balancer = null;
 
 async function fetchJson(path, timeoutMillis) {
@@ -37,8 +37,8 @@ function renderPage() {
   renderTotals(view, lag);
   renderBrokers(view);
   renderControllers(view);
-  renderPartitionsAtRisk(view);
-  renderLookup(view, lookup, lookupInput.value.trim());
+  renderPartitionsAtRisk(view, getLookup("partitions"));
+  renderLookup(view, getLookup("lookup"), lookupInput.value.trim());
   renderLoad(view);
   renderBalancer(view, balancer);
   renderFailovers(view);
@@ -46,12 +46,22 @@ function renderPage() {
   renderGroups(lag);
 }
 
+/** The query of each table that is filled from partitions.json. The view itself has the unsorted partitions at risk. */
+const getQueries = () => ({ lookup: lookupInput.value.trim(), partitions: getSortParameter("partitions") && "at risk" });
+
+/** Returns the answer to the current query of {@code tableId}, or null if there is none. */
+function getLookup(tableId) {
+  const lookup = lookupsByTableId.get(tableId);
+  return lookup?.query === getQueries()[tableId] ? lookup : null;
+}
+
 async function refreshLookup() {
-  const query = lookupInput.value.trim();
-  const result = query
-    ? await fetchJson(`partitions.json?${new URLSearchParams({ query })}`, VIEW_TIMEOUT_MILLIS).catch(() => null)
-    : null;
-  if (query === lookupInput.value.trim()) lookup = result;
+  await Promise.all(Object.entries(getQueries()).filter(([, query]) => query).map(async ([tableId, query]) => {
+    const sort = getSortParameter(tableId);
+    const result = await fetchJson(`partitions.json?${new URLSearchParams({ query, sort })}`, VIEW_TIMEOUT_MILLIS)
+      .catch((error) => ({ error }));
+    if (query === getQueries()[tableId] && sort === getSortParameter(tableId)) lookupsByTableId.set(tableId, { query, ...result });
+  }));
 }
 
 async function refreshView() {
@@ -92,6 +102,7 @@ document.addEventListener("click", async ({ target }) => {
   const link = target.closest("[data-query]");
   if (target.matches("button.sort")) {
     changeSortOrder(target);
+    if (target.closest("[id]").id in getQueries()) await refreshLookup();
     renderPage();
   } else if (link) {
     lookupInput.value = link.dataset.query;

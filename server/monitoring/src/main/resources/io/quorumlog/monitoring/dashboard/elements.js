@@ -46,6 +46,8 @@ function patchChildren(parent, newChildren) {
   while (parent.childNodes.length > newChildren.length) parent.lastChild.remove();
   newChildren.forEach((newChild, index) => {
     const child = parent.childNodes[index];
+    // Replacing a heading whose order has changed would drop its button's focus.
+    if (child?.ariaSort && newChild.ariaSort) child.ariaSort = newChild.ariaSort;
     if (!child) {
       parent.append(newChild);
     } else if (child.nodeType === Node.TEXT_NODE || !child.cloneNode().isEqualNode(newChild.cloneNode())) {
@@ -65,10 +67,10 @@ export const nameColumn = (getValue, createCell = getValue) => ({ className: "na
 export const textColumn = (getValue, createCell = getValue) => ({ className: "", getValue, createCell });
 /** A column of text that wraps. */
 export const proseColumn = (getValue) => ({ className: "prose", getValue, createCell: getValue });
-/** A column of numbers, in which null and undefined stand for unknown. */
+/** A column of numbers, in which null and undefined stand for unknown. An unknown may be any number, so it sorts as the highest. */
 export const numberColumn = (getValue, format = formatCount) => ({
   className: "number",
-  getValue: (row) => getValue(row) ?? -1,
+  getValue: (row) => getValue(row) ?? Infinity,
   createCell: (row) => (getValue(row) == null ? "unknown" : format(getValue(row), row)),
 });
 
@@ -83,6 +85,12 @@ export function changeSortOrder(button) {
   });
 }
 
+/** Returns the sort parameter of partitions.json for a table, which is empty until the user sorts it. */
+export function getSortParameter(tableId) {
+  const order = sortOrders.get(tableId);
+  return order ? (order.direction < 0 ? "-" : "") + order.heading.toLowerCase() : "";
+}
+
 const collator = new Intl.Collator("en", { numeric: true });
 export const compareValues = (first, second) => (typeof first === "number" ? first - second : collator.compare(first, second));
 
@@ -91,10 +99,15 @@ function createCell(column, row) {
   return column.className === "name" ? setAttributes(cell, { title: cell.textContent }) : cell;
 }
 
-/** Renders a table whose {@code rows} are the first of {@code totalCount}, and says so if it shows fewer than all. */
-export function renderTable(id, { rows, columns, emptyText, totalCount = rows.length, maxRowCount = MAX_ROW_COUNT, notes = [] }) {
+/**
+ * Renders a table whose {@code rows} are the first of {@code totalCount}, and says so if it shows or sorts fewer than all.
+ * With {@code isSorted}, the controller has applied the user's order to all rows.
+ */
+export function renderTable(id, {
+  rows, columns, emptyText, totalCount = rows.length, maxRowCount = MAX_ROW_COUNT, notes = [], isSorted = false,
+}) {
   const order = sortOrders.get(id);
-  const getKey = columns[order?.heading]?.getValue;
+  const getKey = !isSorted && columns[order?.heading]?.getValue;
   const sortedRows = getKey ? rows.toSorted((first, second) => order.direction * compareValues(getKey(first), getKey(second))) : rows;
   const shownRows = sortedRows.slice(0, maxRowCount);
   const headings = Object.entries(columns).map(([heading, column]) =>
@@ -107,6 +120,7 @@ export function renderTable(id, { rows, columns, emptyText, totalCount = rows.le
   const texts = [
     rows.length === 0 && emptyText,
     shownRows.length < totalCount && `Showing ${formatCount(shownRows.length)} of ${formatCount(totalCount)}.`,
+    getKey && rows.length < totalCount && `Only the top ${formatCount(rows.length)} are sorted.`,
     ...notes,
   ];
   renderSection(id, createNote(texts.filter(Boolean).join(" ")), rows.length === 0 ? "" : table);

@@ -8,6 +8,9 @@ export const NO_LEADER = -1;
 // The phases during which some partitions cannot be written, or no metadata can change.
 const STALL_PHASES = new Set(["detection", "detection and commit", "commit", "handover", "election"]);
 const isMeasuredStall = (phase) => STALL_PHASES.has(phase.name) && phase.millis !== null;
+/** If the first phase of {@code failover} was not measured, its time is only an upper bound. A handover starts at a known commit. */
+const isStartUnknown = ({ phases: [first] }) => first?.millis === null && first.name !== "handover";
+const formatStart = (failover) => (isStartUnknown(failover) ? "before " : "") + formatTime(failover.startMillis);
 // Each condition of a partition, the worst first, with its severity and its effect.
 const CONDITIONS = {
   leaderless: ["error", "without a leader: no reads or writes"],
@@ -101,7 +104,7 @@ export function renderTotals(view, lag) {
     "Not writable": describeFaults(sumValues(Object.values(counts)) - counts.healthy - counts.under_replicated, "error"),
     "Under-replicated": describeFaults(health.underReplicatedCount, "warning"),
     Groups: lag
-      ? [(lag.unavailableOffsetsPartitionCount > 0 ? "≥ " : "") + formatCount(new Set(lag.groups.map((group) => group.groupId)).size)]
+      ? [(lag.unavailableOffsetsPartitionCount + lag.omittedRowCount > 0 ? "≥ " : "") + formatCount(new Set(lag.groups.map((group) => group.groupId)).size)]
       : ["unknown", "muted"],
     Produced: describeRate(load.total.bytesIn),
     Fetched: describeRate(load.total.bytesOut),
@@ -135,7 +138,8 @@ export function renderBrokers(view) {
       Down: textColumn((broker) => broker.id, (broker) => createBrokerTile(view, broker)),
       Host: nameColumn((broker) => broker.host),
       Rack: nameColumn((broker) => broker.rack || "none"),
-      Since: numberColumn((broker) => (broker.state === "FENCED" ? findLoss(broker)?.startMillis : null), formatTime),
+      Since: numberColumn((broker) => (broker.state === "FENCED" ? findLoss(broker)?.startMillis : null),
+        (_, broker) => formatStart(findLoss(broker))),
       Heartbeats: textColumn((broker) => (broker.isReachable ? "arrive" : "none")),
       Reason: proseColumn(describeReason),
     },
@@ -184,18 +188,29 @@ function createPartitionColumns(view) {
   };
 }
 
-export function renderPartitionsAtRisk(view) {
+/** Returns why {@code lookup} has no rows, or null if the controller knows that nothing matches. */
+function describeUnknownLookup(view, lookup) {
+  if (!lookup) return "Searching…";
+  if (lookup.error) return `Unknown: the search failed (${lookup.error.message.trim()}).`;
+  return hasQuorum(view) ? null : "Unknown without an active controller.";
+}
+
+/** {@code sortedLookup} replaces the view's rows once the user has sorted the table, and is null until then. */
+export function renderPartitionsAtRisk(view, sortedLookup) {
   const counts = view.health.partitionCounts;
   const { Hosts, ...columns } = createPartitionColumns(view);
+  const lookup = sortedLookup ??
+    { partitions: view.health.partitionsAtRisk, matchCount: sumValues(Object.values(counts)) - counts.healthy };
   renderTable("partitions", {
-    rows: view.health.partitionsAtRisk,
-    totalCount: sumValues(Object.values(counts)) - counts.healthy,
-    emptyText: hasQuorum(view) ? `Every replica ${describeSync(view)}` : "Unknown without an active controller.",
+    rows: lookup.partitions ?? [],
+    totalCount: lookup.matchCount,
+    isSorted: true,
+    emptyText: describeUnknownLookup(view, lookup) ?? `Every replica ${describeSync(view)}`,
     columns,
   });
 }
 
-/** {@code lookup} is null without a query or an answer. */
+/** {@code lookup} is null without a query or an answer, and has only an error if its request failed. */
 export function renderLookup(view, lookup, query) {
   Object.assign(document.getElementById("lookup-export"), {
     hidden: !lookup?.matchCount,
@@ -204,7 +219,9 @@ export function renderLookup(view, lookup, query) {
   renderTable("lookup", {
     rows: lookup?.partitions ?? [],
     totalCount: lookup?.matchCount,
-    emptyText: !query ? "Enter a topic or a partition, or click a broker or a topic." : lookup ? "No partition matches." : "Searching…",
+    isSorted: true,
+    emptyText: query ? describeUnknownLookup(view, lookup) ?? "No partition matches."
+      : "Enter a topic or a partition, or click a broker or a topic.",
     columns: createPartitionColumns(view),
   });
 }
@@ -222,10 +239,11 @@ function createFailoverRow(view, failover, longestStallMillis) {
   }
   if (failover.currentPhase) {
     labels.append(createElement("em", "phase",
-      `${failover.currentPhase} continues, ${formatDuration(Math.max(0, view.timeMillis - failover.startMillis))} after the start`));
+      `${failover.currentPhase} continues, ${isStartUnknown(failover) ? "over " : ""}` +
+      `${formatDuration(Math.max(0, view.timeMillis - failover.startMillis))} after the start`));
   }
   return createElement("article", "",
-    createElement("time", "", formatTime(failover.startMillis)),
+    createElement("time", "", formatStart(failover)),
     createElement("div", "", createElement("h3", "", failover.title),
       createNote(failover.detail + (failover.reason ? ` Reason: ${failover.reason}` : ""))),
     createElement("div", "", timeline, labels));

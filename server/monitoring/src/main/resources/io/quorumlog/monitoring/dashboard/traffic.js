@@ -1,6 +1,7 @@
 // The sections on load, the balancer, topics and consumer lag.
 import {
-  formatByteRate, formatBytes, formatCount, formatDuration, formatIds, formatTime, nameColumn, numberColumn, proseColumn, renderTable, textColumn,
+  formatByteRate, formatBytes, formatCount, formatDuration, formatIds, formatQuantity, formatTime, nameColumn, numberColumn, proseColumn,
+  renderTable, textColumn,
 } from "./elements.js";
 import { createLookupLink, createPartitionName, hasQuorum, NO_LEADER } from "./health.js";
 
@@ -107,23 +108,30 @@ function formatLag({ lag, minLag, maxLag }) {
   return minLag > 0 ? `unknown (at least ${formatCount(minLag)})` : "unknown";
 }
 
+const formatBlockedCount = (count) => (count > 0 ? ` + ${formatCount(count)} blocked` : "");
+/** Returns the most records that {@code group} may have yet to consume. */
+const getMaxBacklog = (group) => (group.maxLag ?? Infinity) + group.blockedRecordCount;
+
 /** {@code lag} is null while it is unknown. */
 export function renderGroups(lag) {
   const unavailableCount = lag?.unavailableOffsetsPartitionCount;
   const oldest = lag?.oldestTransaction;
   renderTable("groups", {
-    rows: filterRows("group-filter", lag?.groups ?? [], (group) => `${group.groupId} ${group.topic}`),
+    rows: filterRows("group-filter", lag?.groups ?? [], (group) => `${group.groupId} ${group.topic}`)
+      .sort((first, second) => getMaxBacklog(second) - getMaxBacklog(first)),
     emptyText: !lag ? "Unknown: the brokers have not answered yet." : lag.groups.length > 0 ? "No group matches."
-      : unavailableCount > 0 ? "No group is known." : "No group has subscribed or committed offsets.",
+      : unavailableCount > 0 || lag.omittedRowCount > 0 ? "No group is known." : "No group has subscribed or committed offsets.",
     notes: [
       unavailableCount > 0 && `Groups may be missing: ${unavailableCount} partitions of the offsets topic are unavailable.`,
+      lag?.omittedRowCount > 0 && `The controller lacks memory for ${formatQuantity(lag.omittedRowCount, "more row")}.`,
       oldest && `The oldest open transaction has held ${oldest.topic}-${oldest.partitionIndex} at offset ` +
-        `${formatCount(oldest.stableOffset)} for ${formatDuration(oldest.ageMillis)}. Lag counts only up to open transactions.`,
+        `${formatCount(oldest.stableOffset)} for ${formatDuration(oldest.ageMillis)}. ` +
+        "Lag counts only up to open transactions. The records behind them are blocked for read_committed consumers.",
     ],
     columns: {
       Group: nameColumn((group) => group.groupId),
       Topic: linkColumn((group) => group.topic),
-      Lag: numberColumn((group) => group.minLag, (_, group) => formatLag(group)),
+      Lag: numberColumn(getMaxBacklog, (_, group) => formatLag(group) + formatBlockedCount(group.blockedRecordCount)),
       "Worst partition": numberColumn((group) => (group.lag === null ? null : group.maxPartitionLag)),
     },
   });

@@ -61,7 +61,7 @@ class LagCalculatorTest {
     assertThat(calculator.computeLag(1, List.of()))
         .isEqualTo(
             new ClusterLag(
-                List.of(createRow(1, 1L, 1)),
+                List.of(new GroupLag("billing", "orders", 1, 1L, 1, 6)),
                 Map.of("orders", 25L),
                 0,
                 0,
@@ -131,6 +131,6 @@ class LagCalculatorTest {
   }
 
   private static GroupLag createRow(long minLag, @Nullable Long maxLag, long maxPartitionLag) {
-    return new GroupLag("billing", "orders", minLag, maxLag, maxPartitionLag);
+    return new GroupLag("billing", "orders", minLag, maxLag, maxPartitionLag, 0);
   }
 }

@@ -108,8 +108,8 @@ final class TlsContext {
           KeyStoreCheck.runHandshake(serverContext, settings.get(TlsSettings.ENABLED_PROTOCOLS));
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new StartupException(
-          "cannot load the ssl.* configuration of listener %s: %s"
-              .formatted(listenerName, e.getMessage()),
+          "cannot load the ssl.* configuration of listener %s: %s%s"
+              .formatted(listenerName, e.getMessage(), describeStoreFiles(settings)),
           e);
     }
   }
@@ -173,6 +173,14 @@ final class TlsContext {
     return failure instanceof SSLException || cause instanceof DecoderException
         ? "TLS failed: " + failure.getMessage()
         : null;
+  }
+
+  /** Returns a suffix for an error message, because the parsers' own messages name no file. */
+  private static String describeStoreFiles(Settings settings) {
+    String keyStore = settings.get(TlsSettings.KEYSTORE_LOCATION);
+    String trustStore = settings.get(TlsSettings.TRUSTSTORE_LOCATION);
+    return (keyStore.isEmpty() ? "" : "; the key store is " + keyStore)
+        + (trustStore.isEmpty() ? "" : "; the trust store is " + trustStore);
   }
 
   private static boolean hasTrustStore(Settings settings) {
@@ -261,6 +269,7 @@ final class TlsContext {
     }
     if (location.isEmpty()
         || settings.get(TlsSettings.KEYSTORE_TYPE) == TlsSettings.StoreType.PEM) {
+      key = stripTrailingSpaces(key);
       var chain =
           new ByteArrayInputStream(
               location.isEmpty()
@@ -296,6 +305,13 @@ final class TlsContext {
     return isServer
         ? SslContextBuilder.forServer(keys)
         : SslContextBuilder.forClient().keyManager(keys);
+  }
+
+  /** RFC 7468 allows spaces and tabs at the end of a line, but Netty's parser does not. */
+  private static byte[] stripTrailingSpaces(byte[] pem) {
+    return new String(pem, StandardCharsets.US_ASCII)
+        .replaceAll("(?m)[ \\t]+$", "")
+        .getBytes(StandardCharsets.US_ASCII);
   }
 
   private static PKCS8EncodedKeySpec decodePrivateKey(byte[] pem, String password)

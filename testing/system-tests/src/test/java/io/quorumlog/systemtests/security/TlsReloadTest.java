@@ -83,6 +83,22 @@ class TlsReloadTest {
   }
 
   @Test
+  void loadsPemFileWithTrailingSpacesAndNamesInvalidFile() throws Exception {
+    Identity node = Identity.generate(directory, "node");
+    String pem = node.keyPem() + "\n" + node.certificatePem() + "\n";
+    Path file = Files.writeString(directory.resolve("node.pem"), pem.replaceAll("\\R", " \t$0"));
+    SecretFiles.restrictToOwner(file);
+    Settings settings =
+        createSettings(Map.of("ssl.keystore.type", "PEM", "ssl.keystore.location", file.toString()));
+    assertThat(NetworkSecurity.load(settings, "INTERNAL").listCertificateExpiries()).isNotEmpty();
+
+    Files.writeString(file, node.certificatePem());
+    assertThatThrownBy(() -> NetworkSecurity.load(settings, "INTERNAL"))
+        .isInstanceOf(StartupException.class)
+        .hasMessageContaining("the key store is " + file);
+  }
+
+  @Test
   void enforcesAclsOnceListenerAuthenticatesClients() throws Exception {
     Identity node = Identity.generate(directory, "node");
     Map<String, String> trustSettings =
