@@ -72,7 +72,10 @@ final class ControllerEndpoints {
     handlers.put(
         "/partitions.json",
         query ->
-            exportPartitions(query.getOrDefault("query", ""), query.getOrDefault("sort", ""), "true".equals(query.get("all"))));
+            exportPartitions(
+                query.getOrDefault("query", ""),
+                query.getOrDefault("sort", ""),
+                "true".equals(query.get("all"))));
     handlers.putAll(DashboardFiles.createHandlers());
     return handlers;
   }

@@ -133,7 +133,7 @@ class DashboardAccuracyTest {
       // The peers' accounts of the election arrive with their next reports.
       Thread.sleep(2500);
       assertThat(browser.readText("failovers"))
-          .containsPattern("election (([4-9]|\\d\\d+)\\.\\d s|unknown)");
+          .containsPattern("after controller \\d+\\.election (([4-9]|\\d\\d+)\\.\\d s|unknown)");
 
       cluster.killNode(3);
       browser.waitForText("failovers", "outage continues");

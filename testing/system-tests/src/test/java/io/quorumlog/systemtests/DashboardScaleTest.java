@@ -163,7 +163,11 @@ class DashboardScaleTest {
         query ->
             Response.ofJson(
                 PartitionLookup.findPartitions(
-                    image, Set.of(), query.get("query"), query.getOrDefault("sort", ""), query.containsKey("all"))));
+                    image,
+                    Set.of(),
+                    query.get("query"),
+                    query.getOrDefault("sort", ""),
+                    query.containsKey("all"))));
     List<ClusterLag.GroupLag> groups =
         createRows(
             24_000,
@@ -173,7 +177,8 @@ class DashboardScaleTest {
                     getName("topic", index % TOPIC_COUNT),
                     24_000 - index,
                     24_000L - index,
-                    1, 0));
+                    1,
+                    0));
     handlers.put(
         "/lag.json", _ -> Response.ofJson(new ClusterLag(groups, Map.of(), 0, 0, 0, null)));
     List<BalancerStatus.Change> changes =

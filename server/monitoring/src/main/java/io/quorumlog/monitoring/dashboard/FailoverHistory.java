@@ -221,11 +221,14 @@ final class FailoverHistory {
               leaderId == nodeId && !isStartUnknown,
               convertToWallClock(startNanos),
               "Controller %d was elected".formatted(leaderId),
-              knowsPredecessor ? "It leads epoch %d, after controller %d.".formatted(leaderEpoch, lastLeaderId) : "It leads epoch %d.".formatted(leaderEpoch),
+              knowsPredecessor
+                  ? "It leads epoch %d, after controller %d.".formatted(leaderEpoch, lastLeaderId)
+                  : "It leads epoch %d.".formatted(leaderEpoch),
               null,
               leaderLossNanos == null && knowsPredecessor
                   ? List.of()
-                  : List.of(new Failover.Phase("election", isStartUnknown ? null : nanos - startNanos)),
+                  : List.of(
+                      new Failover.Phase("election", isStartUnknown ? null : nanos - startNanos)),
               null));
     }
     lastLeaderId = leaderId;

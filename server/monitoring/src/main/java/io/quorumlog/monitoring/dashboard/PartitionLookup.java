@@ -33,7 +33,11 @@ public record PartitionLookup(int matchCount, List<PartitionRow> partitions) {
    * @param listsAll whether all matches are listed, instead of a bounded number
    */
   public static PartitionLookup findPartitions(
-      ClusterImage image, Set<Integer> unreachableBrokerIds, String query, String sort, boolean listsAll) {
+      ClusterImage image,
+      Set<Integer> unreachableBrokerIds,
+      String query,
+      String sort,
+      boolean listsAll) {
     List<PartitionId> matches = new ArrayList<>();
     Matcher partition = PARTITION.matcher(query);
     boolean hasIndex = partition.matches();

@@ -41,7 +41,12 @@ public record ClusterLag(
    *     partitions. Open transactions withhold them, so neither bound includes them.
    */
   public record GroupLag(
-      String groupId, String topic, long minLag, @Nullable Long maxLag, long maxPartitionLag, long blockedRecordCount) {
+      String groupId,
+      String topic,
+      long minLag,
+      @Nullable Long maxLag,
+      long maxPartitionLag,
+      long blockedRecordCount) {
     /** Returns null if the lag is unknown. */
     @JsonProperty("lag")
     public @Nullable Long getLag() {

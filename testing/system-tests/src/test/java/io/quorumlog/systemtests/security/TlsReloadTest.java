@@ -89,7 +89,8 @@ class TlsReloadTest {
     Path file = Files.writeString(directory.resolve("node.pem"), pem.replaceAll("\\R", " \t$0"));
     SecretFiles.restrictToOwner(file);
     Settings settings =
-        createSettings(Map.of("ssl.keystore.type", "PEM", "ssl.keystore.location", file.toString()));
+        createSettings(
+            Map.of("ssl.keystore.type", "PEM", "ssl.keystore.location", file.toString()));
     assertThat(NetworkSecurity.load(settings, "INTERNAL").listCertificateExpiries()).isNotEmpty();
 
     Files.writeString(file, node.certificatePem());
