@@ -1,4 +1,4 @@
-# A follower's groups exceeded its memory limit
+# Open: a follower's groups can exceed its memory limit
 
 **Found by** a model's review of the code, and shown in the simulator.
 
@@ -6,11 +6,9 @@
 
 **Cause.** Each broker checked its own limit, and only as a coordinator. A follower cannot refuse records.
 
-**Fix.** As for [transactions](follower-exceeds-transaction-memory.md): from level 9 a broker tells its peers when its `GroupCapacity` changes, and a coordinator applies the least capacity of its connected followers to groups and transactional ids.
-The small growth of existing members is exempt, so that one small follower cannot stop every rebalance of the partition.
+**A fix that was undone** (a100ed7b). As for [transactions](follower-exceeds-transaction-memory.md), a broker told its peers when its memory for groups was full, and a coordinator applied the least capacity of its followers.
+A later test restarted one of three brokers with a small heap. Existing transactional ids then committed nothing, and no consumer of an existing group could join, on any broker.
 
-**Cost.** A full follower makes new groups of its offsets partitions wait, although their coordinator has memory.
+**Left to try.** Let a follower refuse only what lasts: new groups, ids and offsets, and large growth.
 
-**Not covered.** A replica that is copied to a broker, or that was disconnected, brings the groups that its log already has.
-
-**Test.** `FollowerGroupMemoryTest`.
+**Test.** `FollowerGroupMemoryTest` is expected to fail.

@@ -1,4 +1,4 @@
-# Consumers of large records displaced each other's responses
+# Open: consumers of large records displace each other's responses
 
 **Found by** a model-run test of the [buffer accounting](../buffer-accounting.md). Release 0.8.0 has it too.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A response's first batch ignores the allowance. Each one took the client memory above its limit, which closed the oldest holder, the one nearest to completion. That consumer reconnected and displaced the next.
 
-**Fix.** Such a response waits in the `OversizedResponseQueue` until it fits. After 3 s without free memory the largest holders are closed until the first one fits. Merely admitting it would let clients that never read limit all others to one response in 3 s.
+**A fix that was undone** (9d0607d6). Such a response waited in one queue until it fitted, and those consumers got 85 records without a disconnection. A later test found that they then starved all others:
+a live consumer got 19 of 497 records, and another backlog's consumer 48 instead of 103,312. Every batch above the shrunken allowance waited behind the large ones, and each waiter kept its disk reservation.
 
-**Cost.** The waiting request keeps its disk reservation, so other backlog reads can queue behind it, and it can exceed `fetch.max.wait.ms`. A consumer that needs more than 3 s for one batch can still be displaced.
+**Left to try.** Admit a response at once if it is at most a 16th of the limit and fits. Release the disk reservation while waiting, and read again after the admission.
 
-**Test.** `BacklogMemoryTest.servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory`.
+**Test.** `BacklogMemoryTest.servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory` is expected to fail.

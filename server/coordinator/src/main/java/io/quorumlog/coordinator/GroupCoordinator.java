@@ -99,7 +99,6 @@ public final class GroupCoordinator {
             loop.createWorker("groups"),
             loop.createWorker("offsets-log"));
     var memory = new GroupMemory(runtime, loop);
-    replicas.setGroupCapacitySource(memory::getCapacity);
     calls =
         new LeaderCalls(
             loop,

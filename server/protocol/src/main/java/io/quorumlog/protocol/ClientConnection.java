@@ -317,10 +317,6 @@ final class ClientConnection implements ConnectionHandler {
     return memoryAccount.getResponseAllowanceBytes();
   }
 
-  OversizedResponseQueue getOversizedResponses() {
-    return memoryAccount.getOversizedResponses();
-  }
-
   ByteBuf allocateBuffer() {
     return server.getLoop().getAllocator().buffer();
   }

@@ -11,15 +11,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 
 /**
  * The broker-wide bound on what client connections hold: request bytes, requests in progress and
  * unsent responses. It has four stages.
  *
  * <ol>
- *   <li>Fetch responses become shorter as the memory fills, and one whose first batch exceeds that
- *       size waits in the {@link OversizedResponseQueue}.
+ *   <li>Fetch responses become shorter as the memory fills.
  *   <li>A large request is read only once its whole size is reserved, within half the limit. Every
  *       request that is being read can therefore complete. While others wait, a connection that
  *       keeps its reservation for too long is closed.
@@ -38,8 +36,6 @@ final class ClientMemory {
 
   /** Larger responses share only the first quarter of the limit. */
   private static final int LARGE_RESPONSE_BYTES = 2 << 20;
-
-  private static final int MAX_WRITTEN_CHUNK_BYTES = 1 << 20;
 
   static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -110,10 +106,6 @@ final class ClientMemory {
       return encodingBytes;
     }
 
-    OversizedResponseQueue getOversizedResponses() {
-      return oversizedResponses;
-    }
-
     int getMaxHeldBytes() {
       return getLimitBytes();
     }
@@ -149,7 +141,6 @@ final class ClientMemory {
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final int configuredBytes;
-  private final OversizedResponseQueue oversizedResponses;
   private final long reservationTimeoutNanos;
   private final Set<Account> accounts = new LinkedHashSet<>();
 
@@ -172,11 +163,6 @@ final class ClientMemory {
   ClientMemory(NodeRuntime runtime, EventLoop loop, Settings settings) {
     this.runtime = runtime;
     this.loop = loop;
-    oversizedResponses =
-        new OversizedResponseQueue(
-            loop,
-            this::fitsResponse,
-            sizeBytes -> closeHoldersUntil(() -> fitsResponse(sizeBytes)));
     configuredBytes = settings.get(ProtocolSettings.MAX_CLIENT_MEMORY_BYTES);
     reservationTimeoutNanos = settings.get(ProtocolSettings.REQUEST_READ_TIMEOUT).toNanos();
   }
@@ -227,24 +213,6 @@ final class ClientMemory {
 
   /** Frees a quarter of the limit, which amortizes the pass over all connections. */
   private void closeLargestHolders() {
-    closeHoldersUntil(() -> hasSpareBytes(0));
-  }
-
-  /** A sent response also counts with the chunk that its socket is writing. */
-  private boolean fitsResponse(long sizeBytes) {
-    long marginBytes = getLimitBytes() / 8;
-    boolean fits =
-        getUsedBytes() <= marginBytes
-            || getUsedBytes() + sizeBytes + Math.min(sizeBytes, MAX_WRITTEN_CHUNK_BYTES)
-                <= getLimitBytes() - marginBytes;
-    if (!fits) {
-      // Only a sweep notices the responses that peers have read.
-      scheduleSweep();
-    }
-    return fits;
-  }
-
-  private void closeHoldersUntil(BooleanSupplier isSufficient) {
     accounts.forEach(Account::refreshHeldBytes);
     List<Account> holders =
         accounts.stream()
@@ -253,7 +221,7 @@ final class ClientMemory {
                 Comparator.comparingLong(
                     account -> -account.heldBytes * (1 + account.holdingSweepCount)))
             .toList();
-    for (int index = 0; index < holders.size() && !isSufficient.getAsBoolean(); index++) {
+    for (int index = 0; index < holders.size() && !hasSpareBytes(0); index++) {
       Account account = holders.get(index);
       account.connection.abortConnection(
           "protocol.memory_limit",

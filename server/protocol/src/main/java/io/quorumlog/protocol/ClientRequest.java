@@ -269,12 +269,6 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
-  public boolean admitOversizedResponse(int sizeBytes, Runnable onAdmitted) {
-    return !isConnected()
-        || connection.getOversizedResponses().admitOrEnqueue(this, sizeBytes, onAdmitted);
-  }
-
-  @Override
   public boolean chargeMemory(long sizeBytes) {
     if (!completed && isConnected()) {
       connection.chargeRequest(this, sizeBytes);

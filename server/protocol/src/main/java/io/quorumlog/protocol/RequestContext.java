@@ -213,14 +213,6 @@ public interface RequestContext {
     return Integer.MAX_VALUE;
   }
 
-  /**
-   * Returns whether a response above {@link #getResponseAllowanceBytes} may be sent now. Otherwise
-   * {@code onAdmitted} runs in a later task, also after a disconnection, and should send it.
-   */
-  default boolean admitOversizedResponse(int sizeBytes, Runnable onAdmitted) {
-    return true;
-  }
-
   /** Returns the size of the largest response that the broker's memory can hold. */
   default int getMaxResponseBytes() {
     return Integer.MAX_VALUE;

@@ -6,7 +6,6 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.storage.LogStore;
-import java.util.function.Supplier;
 
 /**
  * What replication uses of the rest of the broker. It holds no component of this module.
@@ -21,5 +20,4 @@ public record ReplicationEnvironment(
     PauseAwareClock clock,
     LogStore store,
     MetadataView metadata,
-    ControllerSession session,
-    Supplier<GroupCapacity> groupCapacity) {}
+    ControllerSession session) {}

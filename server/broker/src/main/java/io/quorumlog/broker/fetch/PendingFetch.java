@@ -45,8 +45,6 @@ final class PendingFetch extends Deadlines.Entry {
   private boolean slicedPassRunning;
   private boolean wokenDuringPass;
   private boolean isReordered;
-  private boolean waitsForMemory;
-  private boolean hasWaitedForMemory;
 
   private boolean waitEnded;
   private boolean finished;
@@ -174,7 +172,7 @@ final class PendingFetch extends Deadlines.Entry {
   }
 
   private void examineSession(boolean onlyIfUrgent) {
-    if (finished || waitsForMemory || hasRunningLookups()) {
+    if (finished || hasRunningLookups()) {
       return;
     }
     if (slicedPassRunning) {
@@ -231,31 +229,15 @@ final class PendingFetch extends Deadlines.Entry {
       context.suspendReading();
     }
     if (!hasRunningLookups() && (waitEnded || pass.isSufficient(minBytes))) {
-      if (onlyIfUrgent && !pass.isUrgent()) {
-        wakeUpWithTick();
-      } else if (admitResponse(pass)) {
+      if (!onlyIfUrgent || pass.isUrgent()) {
         sendResponse(pass);
         return;
       }
+      wakeUpWithTick();
     }
     // Partitions that stay in the queue subscribe only now, so a request that is answered at once
     // registers no listener.
     session.readyPartitions.forEach(SessionPartition::subscribe);
-  }
-
-  /** Only a first batch can exceed the allowance. The request keeps its reads while it waits. */
-  private boolean admitResponse(FetchPass pass) {
-    waitsForMemory =
-        !hasWaitedForMemory
-            && pass.getRecordBytes() > context.getResponseAllowanceBytes()
-            && !context.admitOversizedResponse(
-                pass.getRecordBytes(),
-                () -> {
-                  waitsForMemory = false;
-                  hasWaitedForMemory = true;
-                  tryFinish(false);
-                });
-    return !waitsForMemory;
   }
 
   private void releaseResources() {

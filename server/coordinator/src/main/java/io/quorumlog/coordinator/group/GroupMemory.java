@@ -2,7 +2,6 @@ package io.quorumlog.coordinator.group;
 
 import io.quorumlog.common.LogThrottle;
 import io.quorumlog.coordinator.state.HeapSizes;
-import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
@@ -46,20 +45,14 @@ public final class GroupMemory {
    * @param isStored whether the group has committed state. It may then exceed the limit by an
    *     eighth, so that new groups cannot keep its members out.
    * @param existingMemberCount how many members grow. A little of their growth may exceed the limit
-   *     by a quarter, because an ordinary rebalance changes their size. No follower refuses that.
+   *     by a quarter, because an ordinary rebalance changes their size.
    */
   public boolean admitGrowth(
-      String groupId,
-      long growthBytes,
-      boolean isStored,
-      int existingMemberCount,
-      GroupCapacity followers) {
+      String groupId, long growthBytes, boolean isStored, int existingMemberCount) {
     long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
     long marginBytes = isStored ? limitBytes / 8 : 0;
     if (growthBytes <= HeapSizes.MEMBER_BYTES * existingMemberCount) {
       marginBytes = limitBytes / 4;
-    } else if (!checkFollowers(groupId, isStored, followers)) {
-      return false;
     }
     if (growthBytes <= 0 || usedBytes + growthBytes <= limitBytes + marginBytes) {
       return true;
@@ -76,30 +69,6 @@ public final class GroupMemory {
     return false;
   }
 
-  /** Returns what the leaders of this broker's other offsets partitions may still admit. */
-  public GroupCapacity getCapacity() {
-    long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
-    if (usedBytes < limitBytes) {
-      return GroupCapacity.AVAILABLE;
-    }
-    return usedBytes < limitBytes + limitBytes / 8
-        ? GroupCapacity.STORED_ONLY
-        : GroupCapacity.EXHAUSTED;
-  }
-
-  private boolean checkFollowers(String id, boolean isStored, GroupCapacity followers) {
-    if (followers.admitsGrowth(isStored)) {
-      return true;
-    }
-    runtime.countEvent("coordinator.memory_exhausted");
-    if (logThrottle.tryAcquire(loop.getNanos())) {
-      LOG.warn(
-          "Group or transactional id {} cannot grow, because a follower of its offsets partition has no memory for it: delete unused groups, or give those brokers equal heaps",
-          id);
-    }
-    return false;
-  }
-
   /** Like {@link #addUsage}, for the state of transactional ids. */
   public void addTransactionUsage(long sizeBytes) {
     usedBytes += sizeBytes;
@@ -112,10 +81,7 @@ public final class GroupMemory {
    * ids' transactions.
    */
   public boolean admitTransactionGrowth(
-      GroupCapacity followers, String transactionalId, long growthBytes, boolean isStored) {
-    if (growthBytes > 0 && !checkFollowers(transactionalId, isStored, followers)) {
-      return false;
-    }
+      String transactionalId, long growthBytes, boolean isStored) {
     long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
     long marginBytes = isStored ? limitBytes / 8 : 0;
     if (growthBytes <= 0

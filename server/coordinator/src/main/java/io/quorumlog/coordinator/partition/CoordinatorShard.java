@@ -27,7 +27,6 @@ import io.quorumlog.coordinator.transaction.TransactionCoordinator;
 import io.quorumlog.coordinator.transaction.TransactionHost;
 import io.quorumlog.coordinator.transaction.TransactionalCommits;
 import io.quorumlog.metadata.ClusterImage;
-import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
@@ -377,11 +376,6 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
           }
           callback.accept(error);
         });
-  }
-
-  @Override
-  public GroupCapacity findFollowerCapacity() {
-    return replica.findFollowerGroupCapacity();
   }
 
   @Override

@@ -454,10 +454,7 @@ public final class TransactionCoordinator {
       if (environment
           .memory()
           .admitTransactionGrowth(
-              host.findFollowerCapacity(),
-              transactionalId,
-              computeGrowthBytes(state, next),
-              state != null)) {
+              transactionalId, computeGrowthBytes(state, next), state != null)) {
         writeState(next, reportAfterSuccess(Result.ofState(next)));
       } else {
         // Memory returns only when ids expire, so a retry would only hide the cause.
@@ -479,10 +476,7 @@ public final class TransactionCoordinator {
       } else if (!environment
           .memory()
           .admitTransactionGrowth(
-              host.findFollowerCapacity(),
-              transactionalId,
-              computeGrowthBytes(state, next),
-              /* isStored= */ true)) {
+              transactionalId, computeGrowthBytes(state, next), /* isStored= */ true)) {
         reportError(GroupMemory.EXHAUSTED);
       } else {
         writeRecord(

@@ -2,7 +2,6 @@ package io.quorumlog.coordinator.transaction;
 
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.TransactionRecord;
-import io.quorumlog.replication.GroupCapacity;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -25,7 +24,4 @@ public interface TransactionHost {
   int getUncleanLeaderEpoch();
 
   boolean isClosed();
-
-  /** Returns the least capacity among the followers, which must hold whatever is admitted. */
-  GroupCapacity findFollowerCapacity();
 }
