@@ -161,8 +161,7 @@ public final class GroupCoordinator {
             metadata,
             olderConnections,
             settings.get(CoordinatorSettings.MAX_TRANSACTION_TIMEOUT));
-    var transactionalCommits =
-        new TxnOffsetCommitApi(router, batches, metadata, commits, olderConnections);
+    var transactionalCommits = new TxnOffsetCommitApi(router, batches, metadata, commits);
     var transactionDescriptions =
         new TransactionDescriptionApis(router, batches, metadata, metadataBarrier, loop);
     apiBindings =

@@ -122,11 +122,6 @@ public enum ClientBehavior {
     return this != LIBRDKAFKA;
   }
 
-  /** Whether a transaction fails if the connection closes during EndTxn or TxnOffsetCommit. */
-  public boolean abandonsTransactionOnDisconnection() {
-    return this == KAFKAJS;
-  }
-
   /** Whether the producer may be Flink's, which cannot write a pre-committed transaction again. */
   public boolean mayPrecommitTransactions() {
     return this == JAVA || this == UNNAMED;

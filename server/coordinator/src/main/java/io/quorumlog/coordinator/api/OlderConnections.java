@@ -15,18 +15,9 @@ public record OlderConnections(EventLoop loop) {
   static final long CLOSE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /**
-   * Drops an EndTxn or TxnOffsetCommit request, or calls {@code repetition} with a time at which
-   * its connection was still open.
+   * Drops a request, or calls {@code repetition} with a time at which its connection was still
+   * open. {@code isRetried} tells whether its client would repeat it.
    */
-  void dropOrRepeatRequest(RequestContext context, String reason, LongConsumer repetition) {
-    dropOrRepeatRequest(
-        context,
-        !context.getClientBehavior().abandonsTransactionOnDisconnection(),
-        reason,
-        repetition);
-  }
-
-  /** Does the same for any request. {@code isRetried} tells whether its client would repeat it. */
   void dropOrRepeatRequest(
       RequestContext context, boolean isRetried, String reason, LongConsumer repetition) {
     if (isRetried) {

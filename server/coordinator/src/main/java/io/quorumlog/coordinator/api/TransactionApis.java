@@ -167,20 +167,13 @@ public final class TransactionApis {
   }
 
   public void endTransaction(EndTxnRequestData request, RequestContext context) {
-    submitEndRequest(request, context, context.getConnectionOpenNanos());
-  }
-
-  private void submitEndRequest(
-      EndTxnRequestData request, RequestContext context, long connectionOpenNanos) {
     Consumer<Result> responder =
         context.containFailures(
             result -> {
               if (result.error() == TransactionCoordinator.SUPERSEDED_CONNECTION) {
-                olderConnections.dropOrRepeatRequest(
-                    context,
+                context.closeConnection(
                     "the transaction of %s was begun on a newer connection than its EndTxn request"
-                        .formatted(request.transactionalId()),
-                    liveNanos -> submitEndRequest(request, context, liveNanos));
+                        .formatted(request.transactionalId()));
                 return;
               }
               context.sendResponse(
@@ -200,7 +193,7 @@ public final class TransactionApis {
                 request.committed(),
                 context.getApiVersion() >= FIRST_END_VERSION_WITH_NEW_EPOCH,
                 context.getClientBehavior().mayPrecommitTransactions(),
-                connectionOpenNanos,
+                context.getConnectionOpenNanos(),
                 responder));
   }
 

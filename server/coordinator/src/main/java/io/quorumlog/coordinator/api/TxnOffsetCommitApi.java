@@ -25,11 +25,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** TxnOffsetCommit. Its offsets stay pending until the transaction's marker arrives. */
 public record TxnOffsetCommitApi(
-    GroupRouter router,
-    BatchRunner batches,
-    MetadataView metadata,
-    OffsetCommitApi commits,
-    OlderConnections olderConnections) {
+    GroupRouter router, BatchRunner batches, MetadataView metadata, OffsetCommitApi commits) {
   private static final int FIRST_VERSION_WITH_ABORTABLE_ERROR = 4;
   private static final int FIRST_VERSION_THAT_ADDS_GROUP = 5;
 
@@ -59,7 +55,7 @@ public record TxnOffsetCommitApi(
               return new Commit(
                   request, context, TopicOffsets.mergeByTopic(commit.topics()), commit.response());
             },
-            commit -> verifyCommit(commit, context.getConnectionOpenNanos()));
+            this::verifyCommit);
   }
 
   private void collectOffsets(
@@ -97,7 +93,7 @@ public record TxnOffsetCommitApi(
   }
 
   /** Also a request without offsets adds its group, since the client will end that transaction. */
-  private void verifyCommit(Commit commit, long connectionOpenNanos) {
+  private void verifyCommit(Commit commit) {
     TxnOffsetCommitRequestData request = commit.request();
     RequestContext context = commit.context();
     CoordinatorShard shard = router.findShard(request.groupId());
@@ -114,18 +110,18 @@ public record TxnOffsetCommitApi(
                 request.producerEpoch(),
                 context.getApiVersion() >= FIRST_VERSION_THAT_ADDS_GROUP),
             request.groupId(),
-            connectionOpenNanos,
+            context.getConnectionOpenNanos(),
             context.containFailures(verification -> writeCommit(shard, commit, verification)));
   }
 
   private void writeCommit(CoordinatorShard shard, Commit commit, Verification verification) {
     TxnOffsetCommitRequestData request = commit.request();
     if (verification.error() == TransactionCoordinator.SUPERSEDED_CONNECTION) {
-      olderConnections.dropOrRepeatRequest(
-          commit.context(),
-          "the transaction of %s has sent offsets on a newer connection"
-              .formatted(request.transactionalId()),
-          liveNanos -> verifyCommit(commit, liveNanos));
+      commit
+          .context()
+          .closeConnection(
+              "the transaction of %s has sent offsets on a newer connection"
+                  .formatted(request.transactionalId()));
       return;
     }
     Errors error =
