@@ -17,7 +17,7 @@ If this coordinator has seen no fetch of the member, only an offset that does no
 Requiring a fetch after every gain needs no history, but would fail each new instance of an application that seeks.
 Applying the offset rule to librdkafka, whose fetches have no member id, failed 11 transactions in a minute of a loop that sends `position()`.
 
-**Cost.** Up to 1 MiB of heap for each offsets partition. One aborted transaction if an application regains a partition and seeks without a fetch.
+**Cost.** Up to 1 MiB of heap for each offsets partition. One aborted transaction for each partition that an application regains and seeks in without a fetch: 2 to 3 in 50 s of joins and leaves. That is kept, because the duplicates were worse.
 
 **Still open.** The history is not replicated, so a coordinator change between the loss and the commit hides the loss. So does a call of `position` or `committed` between the regain and the commit, or a lost refusal whose request is repeated.
 Other clients than Java have only the check of ownership. `@ExpectedToFail` tests show the first and the last case.

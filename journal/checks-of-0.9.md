@@ -1,0 +1,33 @@
+# What the checks of 0.9.0's fixes found
+
+All tests here were model-run, on one shared machine, by testers that had not written the code. Each bug has its file in [bugs/](bugs).
+
+Three testers of 0.8.0's code found 18 new bugs, five of which lose records. Five more read the fixes and tried to break them. **Every one of those five found a regression,**
+although each fix had passed its own test, its script and the seeds. Most regressions were a new refusal or wait that plain use also reaches.
+
+| Fix | What it broke | Outcome |
+|---|---|---|
+| The HTTP server; the JWKS backoff | Clients that half-close; all logins for 30 s after one slow fetch | Repaired |
+| Comparing tiered objects; disk tokens | Evictions of formerly compacted topics; ownership after the claims' deletion | Repaired |
+| Fencing of expired ids; members' partitions; InitProducerId's order | Idle producers; members that gain a partition; KafkaJS's first transaction | Repaired. A loop that seeks still aborts once for each regained partition |
+| A queue for large responses; the followers' limit on groups | All other consumers; existing groups and transactions | Undone |
+| Waiting 300 ms instead of closing an older connection | A late commit replaced a later one, in simulation seed 111 | Undone for offset commits and EndTxn |
+
+## Tests that became weaker
+
+- The simulated producer no longer gives a retry a new timestamp. That changed after three seeds failed, because a retry whose original is removed is now refused.
+  Some seeds should restamp again, with the sequence error as a permitted result.
+- No system test has a successful `kafka-transactions.sh abort`, because the old one aborted a live transaction.
+- The older cases of `FollowerReadTest` run only as the Java client, and `TieredStorageTest` ignores all keys under `owner/`.
+
+## Leads that were read and not run
+
+- Over 60 registrations and a takeover within as many seconds put the broker epoch ahead of the clock, which skips about 2^23 epochs without a clock fault. Some 220 of those would end the skips.
+- librdkafka's retry of a compacted batch in a `LogAppendTime` topic should now be fatal, where Kafka succeeds.
+- A delayed DeleteGroups or OffsetDelete is applied although its connection has closed, and removes later commits.
+- Below the min ISR, `answerStableHeartbeat` does not reset a member's recorded silence.
+- `EvictionProofs.startCheck` loads whole objects, whatever the leader's heap.
+- A controller of 0.5 GiB at its limit of one-partition topics used 117 of 134 MB in a recovery, without traffic.
+- `cluster start` revives a decommissioned broker without its cordon, and `decommission` waits for ever for a move to a broker that is down.
+- A broker checks its `node.id` only against the configured voters.
+- Seen once: a Connect sink lacked 103 lines after a full restart, while its group was still rebalancing. The run ended too early to tell.
