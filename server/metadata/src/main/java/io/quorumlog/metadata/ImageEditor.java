@@ -167,9 +167,10 @@ final class ImageEditor {
           editHandovers().detachProcess(getBroker(brokerId));
       case MetadataRecord.EndDetachedProcess(int brokerId) ->
           editHandovers().endDetachedProcess(brokerId);
-      case MetadataRecord.PresumeRestart(int brokerId) -> editHandovers().presumeRestart(brokerId);
+      case MetadataRecord.PresumeRestart(int brokerId) ->
+          editHandovers(FeatureLevels.RECORDS_PRESUMED_RESTARTS).presumeRestart(brokerId);
       case MetadataRecord.MarkBrokersRelocated(List<Integer> brokerIds) ->
-          editHandovers().markRelocated(brokerIds);
+          editHandovers(FeatureLevels.RECORDS_RELOCATED_BROKERS).markRelocated(brokerIds);
       case CreateTopic creation -> createTopic(creation);
       case AddPartitions addition -> addPartitions(addition);
       case DeleteTopic(UUID topicId) -> deleteTopic(topicId);
@@ -337,7 +338,12 @@ final class ImageEditor {
   }
 
   private HandoverEditor editHandovers() {
-    if (!recordsHandovers()) {
+    return editHandovers(FeatureLevels.RECORDS_HANDOVERS);
+  }
+
+  /** No snapshot below {@code minFeatureLevel} could encode the change. */
+  private HandoverEditor editHandovers(int minFeatureLevel) {
+    if (features.level() < minFeatureLevel) {
       throw createViolation("records a handover at feature level " + features.level());
     }
     if (handovers == null) {
