@@ -71,9 +71,10 @@ public final class BenchCommand implements Callable<Integer> {
       return new FirstFaultRuns(spec.commandLine().getParseResult(), directory)
           .runFaults(runOptions.faultKinds, runOptions.repeatCount);
     }
+    BenchRun run;
     BenchResult result;
     try (LocalCluster cluster = clusterOptions.openCluster(workload, directory)) {
-      var run = new BenchRun(workload, runOptions, cluster, clusterOptions);
+      run = new BenchRun(workload, runOptions, cluster, clusterOptions);
       result = run.runBenchmark();
       BacklogResult backlog = run.getBacklogResult();
       if (backlog != null) {
@@ -87,6 +88,8 @@ public final class BenchCommand implements Callable<Integer> {
                   e.getMessage(), e.getCause() == null ? "" : ": " + e.getCause().getMessage()),
           e);
     }
-    return result.publishResult(directory);
+    int exitStatus = result.publishResult(directory);
+    run.deleteObsoleteTopics();
+    return exitStatus;
   }
 }

@@ -65,6 +65,7 @@ final class BenchRun {
   private final List<StepResult> steps = new ArrayList<>();
   private final List<FaultResult> faults = new ArrayList<>();
   private MessageCounts initialCounts = MessageCounts.NONE;
+  private List<String> obsoleteTopicNames = List.of();
   private int leaderEpochChanges;
   private @Nullable Backlog backlog;
   private @Nullable BacklogResult backlogResult;
@@ -157,11 +158,20 @@ final class BenchRun {
       if (clusterOptions.isAttached()
           && !workload.scattered()
           && result.countAllViolations() == 0) {
-        administrator.deleteCreatedTopics();
+        obsoleteTopicNames = administrator.getCreatedTopicNames();
       }
       return result;
     } catch (TimeoutException e) {
       throw new StartupException("cannot start the load: " + e.getMessage(), e);
+    }
+  }
+
+  /** Call it after the result is written, which a slow deletion would otherwise prevent. */
+  void deleteObsoleteTopics() throws InterruptedException {
+    if (!obsoleteTopicNames.isEmpty()) {
+      try (TopicAdministrator administrator = new TopicAdministrator(bootstrapServers, workload)) {
+        administrator.deleteTopics(obsoleteTopicNames);
+      }
     }
   }
 
@@ -208,16 +218,23 @@ final class BenchRun {
       ScheduledFaultObserver observer =
           new ScheduledFaultObserver(
               bootstrapServers, stock, lean, timeline, startTime, isFirstShard());
+      // The first violation ends the check of the records, so these are added after it.
+      List<String> failures = new ArrayList<>();
       try {
         runPhases(stockDriver, client, timeline, observer);
+      } catch (IOException | TimeoutException | StartupException e) {
+        failures.add("the run ended early: " + e.getMessage());
+      }
+      try {
         if (hasLoad()) {
           checkRecords(administrator);
         } else if (!scheduledFaults.isEmpty() && !controllerLogs.isEmpty()) {
           scheduledFaults.getLast().awaitEnd(startTime);
         }
-      } catch (IOException | TimeoutException | StartupException e) {
-        violations.addViolation("the run ended early: " + e.getMessage());
+      } catch (TimeoutException | StartupException e) {
+        failures.add("the check of the records is incomplete: " + e.getMessage());
       }
+      failures.forEach(violations::addViolation);
       observer.listViolations().forEach(violations::addViolation);
       if (cluster != null && !clusterOptions.isAttached()) {
         LocalCluster started = cluster;
@@ -240,7 +257,7 @@ final class BenchRun {
           stock.produceLatencies.getTotalCount() + lean.produceLatencies.getTotalCount(),
           stock.shedder.getShedCount() + lean.shedder.getShedCount(),
           stock.checker.getExpiredCount() + lean.checker.getExpiredCount(),
-          violations.getCount(),
+          violations.getCountsByKind(),
           violations.getDescriptions(),
           leaderEpochChanges,
           stock.rebalanceCount.sumThenReset() + lean.rebalanceCount.sumThenReset(),

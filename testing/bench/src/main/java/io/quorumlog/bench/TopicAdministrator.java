@@ -199,8 +199,12 @@ final class TopicAdministrator implements AutoCloseable {
     return Optional.empty();
   }
 
-  void deleteCreatedTopics() throws InterruptedException {
-    awaitResult("delete topics", admin.deleteTopics(createdNames).all());
+  List<String> getCreatedTopicNames() {
+    return List.copyOf(createdNames);
+  }
+
+  void deleteTopics(List<String> topicNames) throws InterruptedException {
+    awaitResult("delete topics", admin.deleteTopics(topicNames).all());
   }
 
   @Override

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * so injectors and load generators act together without exchanging a message.
  */
 public record FaultSchedule(List<Entry> faults) {
-  /** How long before a fault its targets are resolved and its probes are prepared. */
+  /** How long before a fault, by default, its targets are resolved and its probes are prepared. */
   static final Duration PREPARATION_TIME = Duration.ofSeconds(1);
 
   /** The default interval of heartbeats. */
@@ -47,6 +47,7 @@ public record FaultSchedule(List<Entry> faults) {
    * @param recoverySeconds how long the cluster is observed after the undo
    * @param leaderOf a partition, as {@code TOPIC-NUMBER}, whose preferred leader is a target too
    * @param controllerCount how many controllers are targets: the active one, then the lowest ids
+   * @param preparationSeconds replaces {@link #PREPARATION_TIME} if it is longer
    */
   public record Entry(
       String name,
@@ -56,9 +57,11 @@ public record FaultSchedule(List<Entry> faults) {
       int recoverySeconds,
       List<Integer> brokerIds,
       @Nullable String leaderOf,
-      int controllerCount) {
+      int controllerCount,
+      int preparationSeconds) {
     public Entry {
       brokerIds = brokerIds == null ? List.of() : List.copyOf(brokerIds);
+      preparationSeconds = Math.max(preparationSeconds, (int) PREPARATION_TIME.toSeconds());
       if (name == null || !name.matches("\\S+") || action == null) {
         throw new IllegalArgumentException(
             "a fault needs a name without spaces and an action, got name=%s, action=%s"
@@ -124,7 +127,7 @@ public record FaultSchedule(List<Entry> faults) {
     /** Sleeps until the preparation begins, and returns the ids of the targets at that time. */
     Set<Integer> awaitTargetIds(Instant startTime, ClusterClient client)
         throws IOException, InterruptedException {
-      sleepUntil(startTime.plusSeconds(atSeconds).minus(PREPARATION_TIME));
+      sleepUntil(startTime.plusSeconds(atSeconds - preparationSeconds));
       Set<Integer> targetIds = new TreeSet<>(brokerIds);
       if (leaderOf != null) {
         int separatorIndex = leaderOf.lastIndexOf('-');
@@ -161,7 +164,7 @@ public record FaultSchedule(List<Entry> faults) {
     faults = List.copyOf(faults);
     Instant previousEndTime = Instant.EPOCH;
     for (Entry fault : faults) {
-      long minSeconds = previousEndTime.plus(PREPARATION_TIME).getEpochSecond();
+      long minSeconds = previousEndTime.getEpochSecond() + fault.preparationSeconds;
       if (fault.atSeconds < minSeconds) {
         throw new IllegalArgumentException(
             "%s overlaps the previous fault: atSeconds must be at least %d, got %d"

@@ -241,8 +241,8 @@ final class LeanProducer {
           refused.add(partition);
         } else {
           traffic.violations.addViolation(
-              "failed send: %s: %s"
-                  .formatted(traffic.topics.getTopicPartition(partition.index), error));
+              "failed send",
+              "%s: %s".formatted(traffic.topics.getTopicPartition(partition.index), error));
         }
       }
     }

@@ -1,6 +1,7 @@
 package io.quorumlog.bench.load;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -18,6 +19,9 @@ public final class LatencySeries {
 
   /** The operations that completed between two calls of {@link #closeWindow}, in microseconds. */
   public record Window(Histogram histogram, long[] maxMicrosByPartition) {}
+
+  /** The slowest operation of an interval. Without any operation, {@code micros} is 0. */
+  public record Maximum(long micros, int partitionIndex) {}
 
   public LatencySeries(int partitionCount) {
     maxMicrosByPartition = new AtomicLongArray(partitionCount);
@@ -38,8 +42,11 @@ public final class LatencySeries {
   }
 
   /** Returns the highest latency since the previous call. It is independent of the windows. */
-  public long drainMaxMicros() {
-    return meters.stream().mapToLong(Meter::drainMaxMicros).max().orElse(0);
+  public Maximum drainMaximum() {
+    return meters.stream()
+        .map(Meter::drainMaximum)
+        .max(Comparator.comparingLong(Maximum::micros))
+        .orElse(new Maximum(0, 0));
   }
 
   public Window closeWindow() {
@@ -55,12 +62,16 @@ public final class LatencySeries {
     private final Histogram histogram = createHistogram();
     private long totalCount;
     private long maxMicros;
+    private int slowestPartitionIndex;
 
     public synchronized void recordLatency(int partitionIndex, long latencyNanos) {
       long micros = Math.max(0, latencyNanos / 1000);
       histogram.recordValue(micros);
       totalCount++;
-      maxMicros = Math.max(maxMicros, micros);
+      if (micros > maxMicros) {
+        maxMicros = micros;
+        slowestPartitionIndex = partitionIndex;
+      }
       if (micros > maxMicrosByPartition.get(partitionIndex)) {
         maxMicrosByPartition.accumulateAndGet(partitionIndex, micros, Math::max);
       }
@@ -70,8 +81,8 @@ public final class LatencySeries {
       return totalCount;
     }
 
-    private synchronized long drainMaxMicros() {
-      long result = maxMicros;
+    private synchronized Maximum drainMaximum() {
+      Maximum result = new Maximum(maxMicros, slowestPartitionIndex);
       maxMicros = 0;
       return result;
     }

@@ -13,7 +13,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The contents of {@code result.json}.
  *
  * @param startEpochMillis when the warm-up, and with it the timeline, began
+ * @param violationCounts the number of {@code violations} of each kind, of which only the first few
+ *     are listed
  * @param violations those that a shard found by itself; see {@link #getControllerFaultViolations}
  * @param shedCount the records that overloaded producers dropped instead of sending them
  * @param expiredCount the records that retention deleted before a lagging group read them
@@ -39,7 +43,7 @@ public record BenchResult(
     long acknowledgedCount,
     long shedCount,
     long expiredCount,
-    long violationCount,
+    Map<String, Long> violationCounts,
     List<String> violations,
     long leaderEpochChanges,
     long rebalanceCount,
@@ -48,7 +52,7 @@ public record BenchResult(
     ControllerHistory controllerHistory,
     List<Timeline.Event> events,
     List<Timeline.Sample> timeline) {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   /** Shards see the same event at slightly different times. */
   private static final double SAME_EVENT_SECONDS = 2;
@@ -77,7 +81,8 @@ public record BenchResult(
   }
 
   public long countAllViolations() {
-    return violationCount + getControllerFaultViolations().size();
+    return violationCounts.values().stream().mapToLong(Long::longValue).sum()
+        + getControllerFaultViolations().size();
   }
 
   ChangeAttribution createAttribution() {
@@ -149,7 +154,10 @@ public record BenchResult(
         acknowledgedCount + other.acknowledgedCount,
         shedCount + other.shedCount,
         expiredCount + other.expiredCount,
-        violationCount + other.violationCount,
+        Stream.of(violationCounts, other.violationCounts)
+            .flatMap(counts -> counts.entrySet().stream())
+            .collect(
+                Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum, TreeMap::new)),
         concatenateLists(violations, other.violations),
         Math.max(leaderEpochChanges, other.leaderEpochChanges),
         rebalanceCount + other.rebalanceCount,

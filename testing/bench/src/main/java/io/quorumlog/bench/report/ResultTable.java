@@ -116,6 +116,9 @@ final class ResultTable {
             result.violations().stream().limit(MAX_VIOLATION_COUNT),
             result.getControllerFaultViolations().stream())
         .forEach(violation -> appendLine("  %s".formatted(violation)));
+    if (!result.violationCounts().isEmpty()) {
+      appendLine("violations by kind: " + result.violationCounts());
+    }
     appendLine(
         "%s: %d records acknowledged, %s%s%d violations"
             .formatted(

@@ -1,10 +1,12 @@
 package io.quorumlog.bench.report;
 
+import io.quorumlog.bench.load.LatencySeries;
 import io.quorumlog.bench.load.Traffic;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the load at fixed intervals on its own thread, and collects events. */
 public final class Timeline implements Closeable {
@@ -27,15 +29,22 @@ public final class Timeline implements Closeable {
   /**
    * The operations that completed in one interval. Counts cover both drivers, and the highest
    * latencies only the stock clients.
+   *
+   * @param slowestPartition the partition of {@code produceMaxMs}
    */
   public record Sample(
-      long acknowledged, long consumed, double produceMaxMs, double endToEndMaxMs) {
+      long acknowledged,
+      long consumed,
+      double produceMaxMs,
+      double endToEndMaxMs,
+      @Nullable String slowestPartition) {
     Sample mergeWith(Sample other) {
       return new Sample(
           acknowledged + other.acknowledged,
           consumed + other.consumed,
           Math.max(produceMaxMs, other.produceMaxMs),
-          Math.max(endToEndMaxMs, other.endToEndMaxMs));
+          Math.max(endToEndMaxMs, other.endToEndMaxMs),
+          produceMaxMs >= other.produceMaxMs ? slowestPartition : other.slowestPartition);
     }
   }
 
@@ -86,12 +95,16 @@ public final class Timeline implements Closeable {
             stock.produceLatencies.getTotalCount() + lean.produceLatencies.getTotalCount();
         long consumed =
             stock.endToEndLatencies.getTotalCount() + lean.endToEndLatencies.getTotalCount();
+        LatencySeries.Maximum slowestWrite = stock.produceLatencies.drainMaximum();
         addSample(
             new Sample(
                 acknowledged - previousAcknowledged,
                 consumed - previousConsumed,
-                stock.produceLatencies.drainMaxMicros() / 1e3,
-                stock.endToEndLatencies.drainMaxMicros() / 1e3));
+                slowestWrite.micros() / 1e3,
+                stock.endToEndLatencies.drainMaximum().micros() / 1e3,
+                slowestWrite.micros() == 0
+                    ? null
+                    : stock.topics.getTopicPartition(slowestWrite.partitionIndex()).toString()));
         previousAcknowledged = acknowledged;
         previousConsumed = consumed;
       }

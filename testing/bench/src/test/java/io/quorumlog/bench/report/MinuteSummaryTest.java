@@ -24,6 +24,7 @@ class MinuteSummaryTest {
 
   private static List<Timeline.Sample> createSamples(
       int sampleCount, long acknowledged, long consumed) {
-    return Collections.nCopies(sampleCount, new Timeline.Sample(acknowledged, consumed, 0, 0));
+    return Collections.nCopies(
+        sampleCount, new Timeline.Sample(acknowledged, consumed, 0, 0, null));
   }
 }

@@ -71,8 +71,8 @@ public final class ProducerLoop {
             onAcknowledged.run();
           } else {
             violations.addViolation(
-                "failed send: %s-%d: %s"
-                    .formatted(metadata.topic(), metadata.partition(), failure));
+                "failed send",
+                "%s-%d: %s".formatted(metadata.topic(), metadata.partition(), failure));
           }
         });
   }

@@ -170,8 +170,8 @@ public final class RecordChecker {
     }
     if (!RecordValues.isIntact(value, partitionIndex)) {
       violations.addViolation(
-          "corrupt record: %s, offset=%d"
-              .formatted(partitionsByIndex.apply(partitionIndex), offset));
+          "corrupt record",
+          "%s, offset=%d".formatted(partitionsByIndex.apply(partitionIndex), offset));
       return false;
     }
     int streamIndex = getStreamIndex(RecordValues.getProducerIndex(value), partitionIndex);
@@ -190,14 +190,10 @@ public final class RecordChecker {
     }
     if (sequence != expectedSequence) {
       violations.addViolation(
-          "%s record: %s, group=%d, offset=%d, sequence=%d, expected %d"
+          sequence < expectedSequence ? "duplicate or reordered record" : "missing record",
+          "%s, group=%d, offset=%d, sequence=%d, expected %d"
               .formatted(
-                  sequence < expectedSequence ? "duplicate or reordered" : "missing",
-                  describeStream(streamIndex),
-                  groupIndex,
-                  offset,
-                  sequence,
-                  expectedSequence));
+                  describeStream(streamIndex), groupIndex, offset, sequence, expectedSequence));
     }
     group.deliveredCounts.setRelease(streamIndex, Math.max(expectedSequence, sequence + 1));
     return sequence >= expectedSequence;
@@ -213,7 +209,8 @@ public final class RecordChecker {
         || !RecordValues.isIntact(value, partitionIndex)
         || RecordValues.getSequence(value) != offset) {
       violations.addViolation(
-          "unexpected record: %s, offset=%d does not hold an intact record with that sequence number"
+          "unexpected record",
+          "%s, offset=%d does not hold an intact record with that sequence number"
               .formatted(partitionsByIndex.apply(partitionIndex), offset));
       return false;
     }
@@ -235,7 +232,8 @@ public final class RecordChecker {
     return endOffset -> {
       if (endOffset < expectedMinimum) {
         violations.addViolation(
-            "truncated log: %s, endOffset=%d, expected at least %d"
+            "truncated log",
+            "%s, endOffset=%d, expected at least %d"
                 .formatted(partitionsByIndex.apply(partitionIndex), endOffset, expectedMinimum));
       }
     };

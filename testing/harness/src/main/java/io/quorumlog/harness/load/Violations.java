@@ -2,18 +2,39 @@ package io.quorumlog.harness.load;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** The reasons why a run fails. Keeps their count and the first few. */
+/**
+ * The reasons why a run fails. Keeps the count and the first few of each kind, so that many failed
+ * sends cannot hide a lost record.
+ */
 public final class Violations {
-  private static final int MAX_DESCRIPTION_COUNT = 10;
+  private static final int MAX_DESCRIPTIONS_PER_KIND = 10;
+  private static final String OTHER_KIND = "other";
 
   private final List<String> descriptions = new ArrayList<>();
+  private final Map<String, Long> countsByKind = new TreeMap<>();
   private long count;
 
-  public synchronized void addViolation(String description) {
-    if (count++ < MAX_DESCRIPTION_COUNT) {
+  public void addViolation(String description) {
+    countViolation(OTHER_KIND, description);
+  }
+
+  /** Adds a violation of a {@code kind} that can occur for every record. */
+  public void addViolation(String kind, String details) {
+    countViolation(kind, kind + ": " + details);
+  }
+
+  private synchronized void countViolation(String kind, String description) {
+    count++;
+    if (countsByKind.merge(kind, 1L, Long::sum) <= MAX_DESCRIPTIONS_PER_KIND) {
       descriptions.add(description);
     }
+  }
+
+  public synchronized Map<String, Long> getCountsByKind() {
+    return new TreeMap<>(countsByKind);
   }
 
   public synchronized long getCount() {
