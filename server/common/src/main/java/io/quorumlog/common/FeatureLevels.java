@@ -96,6 +96,9 @@ public final class FeatureLevels {
   /** The lowest level whose metadata states a change or a state once for similar partitions. */
   public static final int GROUPS_PARTITIONS = 7;
 
+  /** The lowest level at which a leader proposes an ISR once for similar partitions. */
+  public static final int GROUPS_ISR_PROPOSALS = 9;
+
   /** The lowest level at which a broker tells its peers that its transaction memory is full. */
   public static final int REPORTS_TRANSACTION_CAPACITY = 7;
 

@@ -5,9 +5,11 @@ import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's compare-and-set of a partition's ISR.
@@ -42,17 +44,23 @@ public record IsrProposal(
     return new IsrProposal(partitionId, state.leaderEpoch(), state.partitionEpoch(), members);
   }
 
-  /** Returns whether this removes an ISR member, or belongs to a partition with an ELR. */
+  /**
+   * Returns whether this removes an ISR member, or belongs to a partition that has an ELR or is
+   * below its min ISR.
+   */
   public boolean isUrgent(ClusterImage image) {
-    PartitionState state = image.getPartition(partitionId);
-    if (state == null) {
+    TopicImage topic = image.getTopic(partitionId.topicId());
+    if (topic == null || partitionId.partitionIndex() >= topic.getPartitionCount()) {
       return false;
     }
+    PartitionState state = topic.getPartition(partitionId.partitionIndex());
     int removedMask = state.isrMask();
     for (Member member : isr) {
       removedMask &= ~state.getReplicaBit(member.brokerId());
     }
-    return removedMask != 0 || state.elrMask() != 0;
+    return removedMask != 0
+        || state.elrMask() != 0
+        || state.countNodes(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state);
   }
 
   /**
@@ -61,7 +69,23 @@ public record IsrProposal(
    * @param walPosition a synced position at which its WAL has the start of the leader epoch and
    *     every committed record, or {@link #NO_WAL_POSITION}
    */
-  public record Member(int brokerId, long brokerEpoch, long walPosition) {}
+  public record Member(int brokerId, long brokerEpoch, long walPosition) {
+    /**
+     * The generated method runs through method handles, which are slow until they are optimized.
+     */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Member member
+          && brokerId == member.brokerId
+          && brokerEpoch == member.brokerEpoch
+          && walPosition == member.walPosition;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * brokerId + Long.hashCode(walPosition);
+    }
+  }
 
   /**
    * What became of a proposal. In the first two cases the partition epoch in the log is, or will

@@ -1,8 +1,13 @@
 package io.quorumlog.controllerclient;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
+import io.quorumlog.controllerclient.message.ControllerRequest.ChangeIsrGroups;
 import io.quorumlog.controllerclient.message.ControllerRequest.ChangeIsrs;
 import io.quorumlog.controllerclient.message.ControllerResponse;
+import io.quorumlog.controllerclient.message.ControllerResponse.IsrGroupOutcomes;
+import io.quorumlog.controllerclient.message.ControllerResponse.IsrOutcomes;
+import io.quorumlog.metadata.MetadataView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,13 +27,17 @@ final class IsrProposalWindow {
   private record Request(ChangeIsrs changes, Consumer<List<IsrProposal.Outcome>> callback) {}
 
   private final ControllerChannel channel;
+  private final MetadataView metadata;
+  private final boolean isUrgent;
 
   /** Bounded by the partitions, each of which has one proposal for each partition epoch. */
   private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
 
   private int inFlightCount;
 
-  IsrProposalWindow(ControllerChannel channel) {
+  IsrProposalWindow(ControllerChannel channel, MetadataView metadata, boolean isUrgent) {
+    this.metadata = metadata;
+    this.isUrgent = isUrgent;
     this.channel = channel;
   }
 
@@ -47,10 +56,26 @@ final class IsrProposalWindow {
         proposals.addAll(requests.getLast().changes().proposals());
       }
       inFlightCount++;
-      channel.sendRequest(
+      sendRequest(
           new ChangeIsrs(first.brokerId(), first.brokerEpoch(), proposals),
-          envelope -> handleResponse(requests, envelope.response()));
+          outcomes -> handleOutcomes(requests, outcomes));
     }
+  }
+
+  private void sendRequest(ChangeIsrs changes, Consumer<List<IsrProposal.Outcome>> callback) {
+    if (metadata.getImage().getFeatures().level() < FeatureLevels.GROUPS_ISR_PROPOSALS) {
+      channel.sendRequest(
+          changes,
+          envelope -> callback.accept(castResponse(envelope, IsrOutcomes.class).outcomes()));
+      return;
+    }
+    var grouping = new IsrProposalGrouping(changes.proposals());
+    channel.sendRequest(
+        new ChangeIsrGroups(
+            changes.brokerId(), changes.brokerEpoch(), isUrgent, grouping.buildGroupProposals()),
+        envelope ->
+            callback.accept(
+                grouping.listOutcomes(castResponse(envelope, IsrGroupOutcomes.class).outcomes())));
   }
 
   private boolean canMergeNext(long brokerEpoch, int proposalCount) {
@@ -60,10 +85,15 @@ final class IsrProposalWindow {
         && proposalCount + next.changes().proposals().size() <= MAX_MERGED_PROPOSAL_COUNT;
   }
 
-  private void handleResponse(List<Request> requests, ControllerResponse response) {
-    if (!(response instanceof ControllerResponse.IsrOutcomes(var outcomes))) {
-      throw new InvariantViolationException("unexpected response to ISR proposals: " + response);
+  private static <T> T castResponse(ControllerResponse.Envelope envelope, Class<T> expectedType) {
+    if (!expectedType.isInstance(envelope.response())) {
+      throw new InvariantViolationException(
+          "unexpected response to ISR proposals: " + envelope.response());
     }
+    return expectedType.cast(envelope.response());
+  }
+
+  private void handleOutcomes(List<Request> requests, List<IsrProposal.Outcome> outcomes) {
     inFlightCount--;
     sendRequests();
     int startIndex = 0;

@@ -42,8 +42,7 @@ public final class QuorumSession implements ControllerSession {
   private final MetadataView metadata;
   private final Observer observer;
   private final ControllerChannel channel;
-  private final IsrProposalWindow urgentProposals;
-  private final IsrProposalWindow otherProposals;
+  private final IsrProposalSender isrProposals;
   private final Registrar registrar;
   private final MetadataBarrier barrier;
   private final long responseTimeoutNanos;
@@ -77,8 +76,7 @@ public final class QuorumSession implements ControllerSession {
     this.metadata = metadata;
     this.observer = observer;
     this.channel = new ControllerChannel(runtime, loop, settings, observer);
-    this.urgentProposals = new IsrProposalWindow(channel);
-    this.otherProposals = new IsrProposalWindow(channel);
+    this.isrProposals = new IsrProposalSender(channel, metadata);
     this.registrar = new Registrar(runtime, loop, settings, identity, history, metadata, channel);
     this.barrier = new MetadataBarrier(loop, metadata, channel);
     this.responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
@@ -168,10 +166,9 @@ public final class QuorumSession implements ControllerSession {
   @Override
   public void proposeIsrChanges(
       List<IsrProposal> proposals, Consumer<List<IsrProposal.Outcome>> callback) {
-    var changes =
-        new ControllerRequest.ChangeIsrs(brokerId, getBrokerEpoch(), List.copyOf(proposals));
-    (changes.isUrgent(metadata.getImage()) ? urgentProposals : otherProposals)
-        .addRequest(changes, callback);
+    isrProposals.sendProposals(
+        new ControllerRequest.ChangeIsrs(brokerId, getBrokerEpoch(), List.copyOf(proposals)),
+        callback);
   }
 
   @Override

@@ -173,6 +173,8 @@ final class Leadership {
               responder);
       case ControllerRequest.ChangeIsrs changeIsrs ->
           isrProposals.addRequest(origin.channelId(), changeIsrs, responder);
+      case ControllerRequest.ChangeIsrGroups changeIsrs ->
+          isrProposals.addRequest(origin.channelId(), changeIsrs, responder);
       case ControllerRequest.ShutDown shutDown ->
           pipeline.submitDecision(
               ChangeCause.SHUTDOWN,

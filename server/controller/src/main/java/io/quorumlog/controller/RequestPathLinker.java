@@ -2,7 +2,9 @@ package io.quorumlog.controller;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.controllerclient.IsrGroupProposal;
 import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.controllerclient.IsrProposalGrouping;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.ClusterImage;
@@ -31,11 +33,13 @@ final class RequestPathLinker {
     var proposal =
         new IsrProposal(
             new PartitionId(SCRATCH_ID, 0), 0, 0, List.of(new IsrProposal.Member(0, 0, 0)));
+    var grouping = new IsrProposalGrouping(List.of(proposal));
     var origin = new ControllerRequest.Origin(0, SCRATCH_ID, 0);
     for (ControllerRequest request :
         List.of(
             new ControllerRequest.ReadCommitOffset(),
             new ControllerRequest.ChangeIsrs(0, 0, List.of(proposal)),
+            new ControllerRequest.ChangeIsrGroups(0, 0, false, grouping.buildGroupProposals()),
             new ControllerRequest.Administer(0, 0, 0, 0, new byte[0]))) {
       linkCodec(
           ControllerRequest.Envelope.CODEC, new ControllerRequest.Envelope(0, origin, request));
@@ -44,6 +48,7 @@ final class RequestPathLinker {
         List.of(
             new ControllerResponse.Completed(),
             new ControllerResponse.IsrOutcomes(List.of(IsrProposal.Outcome.COMMITTED)),
+            new ControllerResponse.IsrGroupOutcomes(List.of(new IsrGroupProposal.Outcomes(0, 0))),
             new ControllerResponse.AdminResult(decideScratchChange(operations)))) {
       linkCodec(ControllerResponse.Envelope.CODEC, new ControllerResponse.Envelope(0, 0, response));
     }

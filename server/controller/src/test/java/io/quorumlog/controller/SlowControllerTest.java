@@ -111,8 +111,11 @@ class SlowControllerTest {
             && ControllerRequest.Envelope.CODEC
                     .decodeFully(Unpooled.wrappedBuffer(frame).skipBytes(Integer.BYTES))
                     .request()
-                instanceof ControllerRequest.ChangeIsrs changes
-        ? changes.proposals().size()
+                instanceof ControllerRequest.ChangeIsrGroups changes
+        ? changes.proposals().stream()
+            .flatMap(proposal -> proposal.partitions().stream())
+            .mapToInt(partitions -> Long.bitCount(partitions.indexMask()))
+            .sum()
         : 0;
   }
 }

@@ -103,6 +103,27 @@ final class ColumnarTopic implements TopicImage {
     return groups;
   }
 
+  @Override
+  public List<PartitionGroup> listGroups(int firstIndex, long indexMask) {
+    List<PartitionGroup> groups = new ArrayList<>(1);
+    if (indexMask != 0) {
+      addGroups(firstIndex / PartitionChunk.CAPACITY, indexMask, groups);
+    }
+    return groups;
+  }
+
+  @Override
+  public int getLeaderEpoch(int partitionIndex) {
+    return getChunk(partitionIndex / PartitionChunk.CAPACITY)
+        .getLeaderEpoch(partitionIndex % PartitionChunk.CAPACITY);
+  }
+
+  @Override
+  public int getPartitionEpoch(int partitionIndex) {
+    return getChunk(partitionIndex / PartitionChunk.CAPACITY)
+        .getPartitionEpoch(partitionIndex % PartitionChunk.CAPACITY);
+  }
+
   /** Divides the rows of {@code rowMask} by their states, in the order of each first row. */
   void addGroups(int chunkIndex, long rowMask, List<PartitionGroup> groups) {
     PartitionChunk chunk = getChunk(chunkIndex);

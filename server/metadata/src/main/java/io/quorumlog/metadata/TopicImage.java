@@ -27,6 +27,18 @@ public interface TopicImage {
   /** Divides all partitions by their states. */
   List<PartitionGroup> listGroups();
 
+  /**
+   * Divides the existing partitions {@code firstIndex + i}, for each bit i of {@code indexMask}, by
+   * their states. {@code firstIndex} is a multiple of 64.
+   */
+  List<PartitionGroup> listGroups(int firstIndex, long indexMask);
+
+  /** Returns the leader epoch of an existing partition without allocating. */
+  int getLeaderEpoch(int partitionIndex);
+
+  /** Returns the partition epoch of an existing partition without allocating. */
+  int getPartitionEpoch(int partitionIndex);
+
   /** Returns the leader of an existing partition without allocating. */
   int getLeaderId(int partitionIndex);
 

@@ -2,9 +2,11 @@ package io.quorumlog.controllerclient.message;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.controllerclient.EndedIncarnation;
+import io.quorumlog.controllerclient.IsrGroupProposal;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.raft.VoterChange;
@@ -64,6 +66,17 @@ public sealed interface ControllerRequest {
       return proposals.stream().anyMatch(proposal -> proposal.isUrgent(image));
     }
   }
+
+  /**
+   * Replaces {@link ChangeIsrs} from level 9.
+   *
+   * @param isUrgent whether writes wait for the proposals, according to the sender's image
+   */
+  @WireTag(22)
+  @Since(9)
+  record ChangeIsrGroups(
+      int brokerId, long brokerEpoch, boolean isUrgent, List<IsrGroupProposal> proposals)
+      implements ControllerRequest {}
 
   /** Moves the sender's leaderships and ISR memberships. */
   @WireTag(3)

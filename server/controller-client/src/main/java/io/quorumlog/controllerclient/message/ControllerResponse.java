@@ -1,8 +1,10 @@
 package io.quorumlog.controllerclient.message;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
+import io.quorumlog.controllerclient.IsrGroupProposal;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.QuorumStatus;
 import io.quorumlog.raft.VoterChange;
@@ -42,6 +44,11 @@ public sealed interface ControllerResponse {
   /** One outcome for each ISR proposal, in order. */
   @WireTag(6)
   record IsrOutcomes(List<IsrProposal.Outcome> outcomes) implements ControllerResponse {}
+
+  /** One element for each {@link IsrGroupProposal.Partitions} of the request, in order. */
+  @WireTag(22)
+  @Since(9)
+  record IsrGroupOutcomes(List<IsrGroupProposal.Outcomes> outcomes) implements ControllerResponse {}
 
   /** The encoded response to an administrative request. */
   @WireTag(7)

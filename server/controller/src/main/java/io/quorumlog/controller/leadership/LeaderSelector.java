@@ -1,10 +1,12 @@
 package io.quorumlog.controller.leadership;
 
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.metadata.PartitionState;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Chooses the least loaded candidate, counting the leaderships that it has handed out itself. A
@@ -39,6 +41,25 @@ final class LeaderSelector {
       }
     }
     return PartitionState.NO_LEADER;
+  }
+
+  /**
+   * Divides {@code group} among the brokers of {@code candidateMask}, and passes each part with its
+   * leader, which is {@link PartitionState#NO_LEADER} if that mask is empty.
+   */
+  void distributeGroup(
+      PartitionGroup group, int candidateMask, ObjIntConsumer<PartitionGroup> consumer) {
+    if (candidateMask == 0) {
+      consumer.accept(group, PartitionState.NO_LEADER);
+      return;
+    }
+    int[] candidateIds = group.state().selectReplicas(candidateMask);
+    long[] indexMasks = distributeLeaderships(candidateIds, group.indexMask());
+    for (int index = 0; index < candidateIds.length; index++) {
+      if (indexMasks[index] != 0) {
+        consumer.accept(group.selectPartitions(indexMasks[index]), candidateIds[index]);
+      }
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import io.quorumlog.common.Uuids;
 import io.quorumlog.controller.leadership.RecoveryRule.Outcome;
 import io.quorumlog.controllerclient.EndedIncarnation;
 import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.controllerclient.IsrProposalGrouping;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.LivenessMessage;
@@ -252,12 +253,16 @@ final class PartitionModel {
                         broker.getDisk().walPosition()))
             .toList();
     var changes = new IsrChanges(image, tracker::getLeaderCount);
+    var grouping =
+        new IsrProposalGrouping(
+            List.of(
+                new IsrProposal(PARTITION_ID, state.leaderEpoch(), state.partitionEpoch(), isr)));
     changes.decideProposals(
-        new ControllerRequest.ChangeIsrs(
+        new ControllerRequest.ChangeIsrGroups(
             leader.id,
             getRegistration(leader).brokerEpoch(),
-            List.of(
-                new IsrProposal(PARTITION_ID, state.leaderEpoch(), state.partitionEpoch(), isr))));
+            false,
+            grouping.buildGroupProposals()));
     applyRecords(changes.buildRecords());
   }
 

@@ -2,6 +2,7 @@ package io.quorumlog.simulation.run.fault;
 
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controllerclient.IsrGroupProposal;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.metadata.BrokerRegistration;
@@ -81,11 +82,28 @@ final class SentProposals {
     }
   }
 
+  private void recordGroupProposal(IsrGroupProposal proposal) {
+    for (IsrGroupProposal.Partitions partitions : proposal.partitions()) {
+      int epochIndex = 0;
+      for (long mask = partitions.indexMask(); mask != 0; mask &= mask - 1, epochIndex++) {
+        int partitionIndex = partitions.firstIndex() + Long.numberOfTrailingZeros(mask);
+        proposals.add(
+            new IsrProposal(
+                new PartitionId(partitions.topicId(), partitionIndex),
+                partitions.leaderEpochs()[epochIndex],
+                partitions.partitionEpochs()[epochIndex],
+                proposal.isr()));
+      }
+    }
+  }
+
   private void recordRequest(byte[] frame) {
     switch (ControllerRequest.Envelope.CODEC
         .decodeFully(Unpooled.wrappedBuffer(frame).skipBytes(Integer.BYTES))
         .request()) {
       case ControllerRequest.ChangeIsrs request -> proposals.addAll(request.proposals());
+      case ControllerRequest.ChangeIsrGroups request ->
+          request.proposals().forEach(this::recordGroupProposal);
       case ControllerRequest.ShutDown request -> stoppingBrokerEpochs.add(request.brokerEpoch());
       default -> {}
     }
