@@ -21,14 +21,14 @@ A leader compares only objects that it has not uploaded itself, so the usual obj
 **Wrong guess: that differences are rare enough for that.** A model-run test showed that the first failover of a formerly compacted topic stopped its evictions at level 8, because each replica compacts on its own.
 There an object with the log's last batch and aborted transactions is now only uploaded again. Later leaders prefer that upload, but still fall back to the first one if it is lost.
 
-**Wrong guess: that a verified replacement makes a rejection safe.** Two leaders can each reject the other's choice, if the first marker arrives late. The replacement must come from a later leader than the rejected object, or from the current one.
+**Wrong guess: that a verified replacement makes a rejection safe.** Two leaders can each reject the other's choice, if the first marker arrives late. The replacement first had to come from a later leader than the rejected object. A restore can reverse the order of epochs, so it is now always the rejecting leader's own upload.
 `spec/eviction-proof.pml` fails without that rule.
 
 **Wrong guess: that a rejection holds in every history.** A cluster was restored without its bucket, replaced an object, and was then restored to a later backup that had evicted the first object. It served the replacement.
 A marker now names its controller term. If the metadata contradicts that term, the marker is void, and its object is preferred to the replacement.
 
-**Not covered:** such a replacement still wins if the cluster stopped between its upload and the marker, and a recovery that loses the marker's term from every node voids a valid marker.
-A replica outside the ISR can also adopt a start offset before it has the commit marker of those records. If `recover` elects it and the transaction is aborted, the store still serves the first outcome.
+**Wrong guess: that markers tell the histories apart.** A marker can be missing or void, and two objects may never have been compared. So a name now also has the epoch of its uploader's last committed batch.
+The first option above failed as a test of validity, but works as [an order of preference](bugs/undone-object-outranked-its-replacement.md).
 
 ## Expiry
 

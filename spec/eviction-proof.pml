@@ -9,6 +9,9 @@
  * possibly a corrupt one. Without RESTORE a leader keeps running after it is replaced, and its
  * requests take effect at any later time. With it, the earlier leaders have stopped.
  *
+ * The indexes are the order in time. After a restore the leader epochs can have another order, so
+ * the rules use only two facts: that an object is the leader's own, and that it is no successor's.
+ *
  * Property: after an eviction, some intact object has no rejection marker. With RESTORE, every
  * such object equals the log of the leader that has evicted.
  *
@@ -20,11 +23,11 @@
 #define CORRUPT 3
 
 #if defined(REJECT_UNVERIFIED)
-#define MAY_REPLACE(e, u, v) (v > u && objects[v] != 0)
+#define MAY_REPLACE(e, u, v) (v == e && objects[v] != 0)
 #elif defined(REJECT_FOR_EARLIER_OBJECT)
 #define MAY_REPLACE(e, u, v) (v != u && objects[v] == logs[e])
 #else
-#define MAY_REPLACE(e, u, v) (v > u && objects[v] == logs[e])
+#define MAY_REPLACE(e, u, v) (v == e && objects[v] == logs[e])
 #endif
 
 #ifdef IGNORE_OTHER_OBJECTS

@@ -10,6 +10,6 @@
 
 **Rejected:** Appending the other terms with new records. They would end at the recovery, which would also revive markers that a restore has undone.
 
-**Cost:** If two inventoried histories have each rejected the other's object, neither is served. A marker whose term no node has is still void (`keepsRejectionsOfHistoryThatAllNodesLack`, expected to fail).
+**Cost:** If two inventoried histories have each rejected the other's object, neither is served. A marker whose term no node has is still void, and [the objects' history epochs](undone-object-outranked-its-replacement.md) then decide.
 
 **Test:** `TierProofTest.keepsRejectionsOfHistoryThatRestoredControllersLack`

@@ -45,7 +45,8 @@ public interface PartitionLog extends ReadableLog {
 
   /**
    * Raises the earliest offset and the start offset, each to at most the high watermark. The object
-   * store must have the records between them.
+   * store must have the records between them. Those from the stable offset on stay local: if this
+   * log is elected uncleanly, their transactions can end otherwise than their objects state.
    */
   void advanceOffsets(long earliestOffset, long startOffset);
 

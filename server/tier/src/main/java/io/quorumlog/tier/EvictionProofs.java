@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,9 @@ final class EvictionProofs {
   private final ObjectCatalog catalog;
   private final Map<RemoteObject, Proof> proofs = new HashMap<>();
 
+  /** The objects that this leader has stored. A restore can repeat its epoch in other names. */
+  private final Set<RemoteObject> uploadedObjects = new HashSet<>();
+
   /** The objects that could not be read for a comparison. */
   private final Set<RemoteObject> unreadableObjects = new HashSet<>();
 
@@ -76,12 +80,14 @@ final class EvictionProofs {
 
   void recordUpload(RemoteObject object) {
     proofs.put(object, new Proof(object.tombstoneHorizon(), NOT_READ));
+    uploadedObjects.add(object);
     unreadableObjects.remove(object);
   }
 
   /** Forgets the evicted objects, and the read-backs of those that are not {@code evictable}. */
   void removeObsoleteProofs(List<Span> evictable) {
     proofs.keySet().removeIf(object -> object.endOffset() <= log.getStartOffset());
+    uploadedObjects.removeIf(object -> object.endOffset() <= log.getStartOffset());
     unreadableObjects.removeIf(object -> object.endOffset() <= log.getStartOffset());
     recompactedObjects.removeIf(object -> object.endOffset() <= log.getStartOffset());
     long evictableOffset = getEndOffset(evictable);
@@ -136,8 +142,8 @@ final class EvictionProofs {
     if (object == null || !ownership.mayDelete()) {
       return false;
     }
-    // The marker of an earlier leader may still arrive, and reject those in favor of the object.
-    if (supersedeEarlierObjects(object, evictable)) {
+    // Another leader's marker may still arrive, and reject any other upload in favor of the object.
+    if (supersedeObjects(object, evictable, other -> !uploadedObjects.contains(other))) {
       return false;
     }
     var marker =
@@ -158,20 +164,20 @@ final class EvictionProofs {
     return true;
   }
 
-  /** Has those of {@code spans} uploaded again that overlap {@code object} and are not later. */
-  private boolean supersedeEarlierObjects(RemoteObject object, List<Span> spans) {
-    List<RemoteObject> earlierObjects =
+  /** Has those of {@code spans} uploaded again that overlap {@code object} and are outdated. */
+  private boolean supersedeObjects(
+      RemoteObject object, List<Span> spans, Predicate<RemoteObject> isOutdated) {
+    List<RemoteObject> outdatedObjects =
         spans.stream()
             .filter(span -> span.startOffset() < object.endOffset())
             .filter(span -> span.endOffset() > object.startOffset())
             .map(Span::object)
-            .filter(other -> other.uploaderEpoch() <= object.uploaderEpoch())
-            .filter(other -> other.uploaderEpoch() < partition.getLeaderEpoch())
+            .filter(isOutdated)
             .toList();
-    if (!earlierObjects.isEmpty()) {
-      catalog.supersedeObjects(earlierObjects);
+    if (!outdatedObjects.isEmpty()) {
+      catalog.supersedeObjects(outdatedObjects);
     }
-    return !earlierObjects.isEmpty();
+    return !outdatedObjects.isEmpty();
   }
 
   private long getEndOffset(List<Span> spans) {
@@ -214,7 +220,7 @@ final class EvictionProofs {
 
   /** A deposed leader must not reject the objects on which its successor has evicted. */
   private boolean mayReject(RemoteObject object) {
-    return environment.hasTierProofs() && object.uploaderEpoch() <= partition.getLeaderEpoch();
+    return environment.hasTierProofs() && !catalog.mayBeFromSuccessor(object);
   }
 
   private boolean isDisproven(RemoteObject object) {
@@ -305,7 +311,13 @@ final class EvictionProofs {
       recompactedObjects.add(object);
     }
     recordDifference(object);
-    var _ = supersedeEarlierObjects(object, catalog.listSpansFrom(log.getStartOffset()));
+    var _ =
+        supersedeObjects(
+            object,
+            catalog.listSpansFrom(log.getStartOffset()),
+            other ->
+                other.uploaderEpoch() <= object.uploaderEpoch()
+                    && other.uploaderEpoch() < partition.getLeaderEpoch());
   }
 
   private void recordDifference(RemoteObject object) {

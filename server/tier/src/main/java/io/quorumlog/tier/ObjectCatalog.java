@@ -52,6 +52,9 @@ final class ObjectCatalog {
   /** The markers of a higher epoch that were listed before this leader was confirmed as current. */
   private final Set<DeletionMarker> foreignMarkers = new HashSet<>();
 
+  /** Likewise, the objects of a higher uploader epoch. */
+  private final Set<RemoteObject> foreignObjects = new HashSet<>();
+
   private final List<RejectionMarker> rejections = new ArrayList<>();
 
   /** The rejections of an undone history, whose replacements may differ from this log. */
@@ -66,7 +69,7 @@ final class ObjectCatalog {
   /** The objects that a comparison has found to differ from the log. */
   private final Set<RemoteObject> differentObjects = new HashSet<>();
 
-  /** The objects that are too old to replace a rejected one. */
+  /** The objects that may not replace a rejected one, until this leader uploads them. */
   private final Set<RemoteObject> supersededObjects = new HashSet<>();
 
   /** In offset order. Offsets between two spans have no object. */
@@ -124,11 +127,13 @@ final class ObjectCatalog {
     supersededObjects.retainAll(listedObjects);
     listedObjects.addAll(futureObjects);
     differentObjects.retainAll(listedObjects);
+    foreignObjects.retainAll(listedObjects);
     selectSpans();
   }
 
   /** Adds an object that this leader has uploaded. */
   void addObject(RemoteObject object) {
+    supersededObjects.remove(object);
     boolean isRepeated = failureCounts.remove(object) != null || objects.contains(object);
     boolean isLast = objects.isEmpty() || objects.getLast().startOffset() < object.startOffset();
     if (!isRepeated) {
@@ -325,9 +330,19 @@ final class ObjectCatalog {
     return markers.stream().filter(this::mayBeFromSuccessor).toList();
   }
 
-  /** Records that this leader had no successor when {@code listedMarkers} were listed. */
-  void recordForeignMarkers(List<DeletionMarker> listedMarkers) {
+  /** Like {@link #listPossibleSuccessorMarkers}, for the objects above the start offset. */
+  List<RemoteObject> listPossibleSuccessorObjects() {
+    return streamLocalCandidates().filter(this::mayBeFromSuccessor).toList();
+  }
+
+  /** Records that this leader had no successor when the arguments were listed. */
+  void recordForeignEntries(List<DeletionMarker> listedMarkers, List<RemoteObject> listedObjects) {
     foreignMarkers.addAll(listedMarkers);
+    foreignObjects.addAll(listedObjects);
+  }
+
+  boolean mayBeFromSuccessor(RemoteObject object) {
+    return object.uploaderEpoch() > leaderEpoch && !foreignObjects.contains(object);
   }
 
   private boolean mayBeFromSuccessor(DeletionMarker marker) {
@@ -452,6 +467,17 @@ final class ObjectCatalog {
     return undoneRejections.stream().anyMatch(rejection -> rejection.object().equals(object));
   }
 
+  /**
+   * Ranks {@code object} by how much of this log its uploader is known to have had. One whose
+   * history epoch the log lacks is from an undone history, whatever markers the store has.
+   */
+  private int computeHistoryRank(RemoteObject object) {
+    int epoch = object.historyEpoch();
+    return epoch == RemoteObject.NO_HISTORY_EPOCH || log.findEpochEnd(epoch).leaderEpoch() == epoch
+        ? epoch
+        : Integer.MIN_VALUE;
+  }
+
   private void selectSpans() {
     tombstoneHorizon = log.getTombstoneHorizon();
     spans.clear();
@@ -462,6 +488,7 @@ final class ObjectCatalog {
                 .thenComparingInt(object -> failureCounts.getOrDefault(object, 0))
                 .thenComparingInt(object -> readErrorCounts.getOrDefault(object, 0))
                 .thenComparing(supersededObjects::contains)
+                .thenComparing(Comparator.comparingInt(this::computeHistoryRank).reversed())
                 .thenComparing(object -> !hasUndoneRejection(object))
                 .thenComparing(LATEST_FIRST));
     long offset = log.getEarliestOffset();

@@ -32,6 +32,7 @@ final class ObjectUpload {
   private final long startOffset;
   private final long maxEndOffset;
   private final long tombstoneHorizon;
+  private final int historyEpoch;
   private final int objectBytes;
   private final int blockBytes;
   private final Consumer<@Nullable RemoteObject> callback;
@@ -41,12 +42,12 @@ final class ObjectUpload {
 
   /** {@code callback} runs in a later task, with the stored object or with null. */
   ObjectUpload(
-      EventLoop loop,
+      TierEnvironment environment,
       StoreClient client,
       TieredPartition partition,
       int objectBytes,
       Consumer<@Nullable RemoteObject> callback) {
-    this.loop = loop;
+    this.loop = environment.loop();
     this.client = client;
     this.partition = partition;
     this.log = partition.getLog();
@@ -54,6 +55,10 @@ final class ObjectUpload {
     this.endOffset = startOffset;
     this.maxEndOffset = log.getStableOffset();
     this.tombstoneHorizon = log.getTombstoneHorizon();
+    this.historyEpoch =
+        environment.hasTierProofs()
+            ? log.findEpochOfOffset(log.getHighWatermark() - 1)
+            : RemoteObject.NO_HISTORY_EPOCH;
     this.objectBytes = objectBytes;
     this.blockBytes = Math.clamp(objectBytes / MIN_BLOCK_COUNT, 1, MAX_BLOCK_BYTES);
     this.callback = callback;
@@ -155,7 +160,8 @@ final class ObjectUpload {
             isCompacted
                 ? RemoteObject.COMPACTED_BATCH_CHECKSUM
                 : blocks.getLast().getInt(lastBatchIndex + BatchHeader.CRC),
-            ObjectIndex.computeChecksum(parts.getLast()));
+            ObjectIndex.computeChecksum(parts.getLast()),
+            historyEpoch);
     return new EncodedObject(object, parts);
   }
 }

@@ -221,7 +221,7 @@ final class PartitionTransfers {
       return false;
     }
     new ObjectUpload(
-            environment.loop(),
+            environment,
             client,
             partition,
             objectBytes,

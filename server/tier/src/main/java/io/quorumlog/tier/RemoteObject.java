@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param tombstoneHorizon that of the uploader's log
  * @param lastBatchChecksum its CRC field, or {@link #COMPACTED_BATCH_CHECKSUM}
  * @param indexChecksum covers the index, and through its checksums the batches
+ * @param historyEpoch the leader epoch of the uploader's last committed batch, or {@link
+ *     #NO_HISTORY_EPOCH}. The records up to there have decided the object's aborted transactions.
  */
 record RemoteObject(
     long startOffset,
@@ -27,12 +29,16 @@ record RemoteObject(
     int batchBytes,
     int indexBytes,
     int lastBatchChecksum,
-    int indexChecksum) {
+    int indexChecksum,
+    int historyEpoch) {
+  /** A name from below the feature level of rejection markers lacks that component. */
+  static final int NO_HISTORY_EPOCH = -1;
+
   static final int COMPACTED_BATCH_CHECKSUM = 0;
 
   private static final Pattern NAME =
       Pattern.compile(
-          "(\\d{19})_(\\d+)_(\\d+)_(\\d+)_(-?\\d+)_([01])_(\\d+)_(\\d+)_(\\d+)_(\\p{XDigit}{8})_(\\p{XDigit}{8})\\.log");
+          "(\\d{19})_(\\d+)_(\\d+)_(\\d+)_(-?\\d+)_([01])_(\\d+)_(\\d+)_(\\d+)_(\\p{XDigit}{8})_(\\p{XDigit}{8})(?:_(\\d+))?\\.log");
 
   /** Returns null if {@code name} is not that of such an object. */
   static @Nullable RemoteObject parseName(String name) {
@@ -52,7 +58,8 @@ record RemoteObject(
           Integer.parseInt(fields.group(8)),
           Integer.parseInt(fields.group(9)),
           Integer.parseUnsignedInt(fields.group(10), 16),
-          Integer.parseUnsignedInt(fields.group(11), 16));
+          Integer.parseUnsignedInt(fields.group(11), 16),
+          fields.group(12) == null ? NO_HISTORY_EPOCH : Integer.parseInt(fields.group(12)));
     } catch (NumberFormatException _) {
       return null;
     }
@@ -61,7 +68,7 @@ record RemoteObject(
   String formatName() {
     return String.format(
         Locale.ROOT,
-        "%019d_%d_%d_%d_%d_%d_%d_%d_%d_%08x_%08x.log",
+        "%019d_%d_%d_%d_%d_%d_%d_%d_%d_%08x_%08x%s.log",
         startOffset,
         endOffset,
         lastEpoch,
@@ -72,7 +79,8 @@ record RemoteObject(
         batchBytes,
         indexBytes,
         lastBatchChecksum,
-        indexChecksum);
+        indexChecksum,
+        historyEpoch == NO_HISTORY_EPOCH ? "" : "_" + historyEpoch);
   }
 
   int getSizeBytes() {

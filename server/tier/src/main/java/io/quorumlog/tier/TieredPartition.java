@@ -189,15 +189,16 @@ final class TieredPartition {
           image.getRecoveryStates().getState(replica.getPartitionId()).uncleanLeaderEpoch(),
           image.getControllerTerms());
       logAbsentOffsets();
-      identifyForeignMarkers();
+      identifyForeignEntries();
     }
     listingWaiters.notifyWaiters();
   }
 
   /** The history that a restore has undone may have had higher leader epochs than this one. */
-  private void identifyForeignMarkers() {
+  private void identifyForeignEntries() {
     List<DeletionMarker> markers = catalog.listPossibleSuccessorMarkers();
-    if (markers.isEmpty()) {
+    List<RemoteObject> objects = catalog.listPossibleSuccessorObjects();
+    if (markers.isEmpty() && objects.isEmpty()) {
       return;
     }
     environment
@@ -208,7 +209,7 @@ final class TieredPartition {
               PartitionState state =
                   environment.metadata().getImage().getPartition(replica.getPartitionId());
               if (isCurrent && state != null && state.leaderEpoch() == leaderEpoch) {
-                catalog.recordForeignMarkers(markers);
+                catalog.recordForeignEntries(markers, objects);
               }
             });
   }

@@ -33,6 +33,17 @@ class ObjectFormatTest {
   }
 
   @Test
+  void parsesOptionalHistoryEpoch() {
+    String name = NAME.replace(".log", "_4.log");
+
+    assertThat(RemoteObject.parseName(name))
+        .returns(4, RemoteObject::historyEpoch)
+        .returns(name, RemoteObject::formatName);
+    assertThat(RemoteObject.parseName(NAME).historyEpoch())
+        .isEqualTo(RemoteObject.NO_HISTORY_EPOCH);
+  }
+
+  @Test
   void detectsEveryChangedByteAndTruncation() {
     RemoteObject object = RemoteObject.parseName(NAME);
     for (int index = 0; index < BYTES.length; index++) {

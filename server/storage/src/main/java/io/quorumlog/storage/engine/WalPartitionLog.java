@@ -432,7 +432,11 @@ final class WalPartitionLog implements PartitionLog {
 
   @Override
   public void advanceOffsets(long earliestOffset, long startOffset) {
-    long boundedOffset = Math.max(state.startOffset, Math.min(startOffset, state.highWatermark));
+    long limitOffset =
+        startOffset > earliestOffset
+            ? Math.clamp(earliestOffset, getStableOffset(), state.highWatermark)
+            : state.highWatermark;
+    long boundedOffset = Math.max(state.startOffset, Math.min(startOffset, limitOffset));
     storeEarliestOffset(
         Math.clamp(earliestOffset, getEarliestOffset(), boundedOffset), boundedOffset);
     if (boundedOffset > state.startOffset) {

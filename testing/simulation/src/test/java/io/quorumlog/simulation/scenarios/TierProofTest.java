@@ -197,7 +197,6 @@ class TierProofTest {
   }
 
   @Test
-  @ExpectedToFail("a rejection marker is void once no node has its controller term")
   void keepsRejectionsOfHistoryThatAllNodesLack() throws IOException {
     startCluster(new TierScenario());
     MetadataLoss loss = restoreControllersAfterRejection();
@@ -212,7 +211,6 @@ class TierProofTest {
   }
 
   @Test
-  @ExpectedToFail("only a rejection marker shows that a replacement is from an undone history")
   void servesCommitAgainIfSecondRestorePrecedesRejectionMarker() {
     startCluster(new TierScenario());
     List<Runnable> laterRestores = new ArrayList<>();
@@ -223,6 +221,33 @@ class TierProofTest {
     laterRestores.getFirst().run();
 
     assertThat(readCommittedKeys()).isEqualTo(Scenario.createValues("open", 10));
+  }
+
+  /** No leader compares the two histories' objects, because one ends with an undone batch. */
+  @Test
+  void servesCommitAgainIfUndoneHistoryHadNoObjectToReject() {
+    startCluster(new TierScenario());
+    tier.enableTier();
+    var requests = new TransactionRequests(scenario.client, "producer", true);
+    List<String> values = Scenario.createValues("open", 10);
+    ProducerIdentity producer = tier.beginTransaction(requests, values);
+    Runnable restoreOpenTransaction = backUpNodes();
+    tier.recovery.configureTopic("segment.bytes", "100000");
+    tier.endTransaction(requests, producer, /* isCommit= */ true);
+    scenario.runForMillis(500);
+    tier.waitUntilEvicted();
+    scenario.runForMillis(2000);
+    Runnable restoreCommit = backUpNodes();
+    restoreOpenTransaction.run();
+    tier.endTransaction(requests, producer, /* isCommit= */ false);
+    scenario.runForMillis(500);
+    tier.waitUntilEvicted();
+    assertThat(tier.listKeysWithSuffix(".rejected")).isEmpty();
+
+    restoreCommit.run();
+    assertThat(scenario.getLog(scenario.waitForLeader()).getStartOffset()).isEqualTo(11);
+
+    assertThat(readCommittedKeys()).isEqualTo(values);
   }
 
   @Test
@@ -239,7 +264,6 @@ class TierProofTest {
   }
 
   @Test
-  @ExpectedToFail("a replica outside the ISR adopts a start offset before it has the commit marker")
   void servesNoPartOfTransactionWhoseCommitMarkerUncleanLeaderLacks() {
     startCluster(new TierScenario());
     tier.enableTier();
@@ -255,7 +279,8 @@ class TierProofTest {
     assertThat(scenario.getLog(1).getStartOffset()).isBetween(1L, 29L);
     scenario.startBrokers(3);
     scenario.waitForReplica(3);
-    scenario.cluster.waitUntil("broker 3 evicts", () -> scenario.getLog(3).getStartOffset() > 0);
+    scenario.cluster.waitUntil(
+        "broker 3 has received the start offset", () -> scenario.getLog(3).getEndOffset() > 30);
     scenario.cutLink(1, 3);
     scenario.runForMillis(1000);
     assertThat(scenario.getLog(3).getEndOffset()).isLessThan(130);
@@ -265,6 +290,8 @@ class TierProofTest {
     abortHangingTransaction(producer);
 
     assertThat(readCommittedKeys()).doesNotContainAnyElementsOf(values);
+    tier.waitUntilEvicted();
+    assertThat(readCommittedKeys()).isNotEmpty().doesNotContainAnyElementsOf(values);
   }
 
   @Test
@@ -290,7 +317,6 @@ class TierProofTest {
   }
 
   @Test
-  @ExpectedToFail("a leader rejects no object of a higher epoch, so it waits for a later election")
   void evictsAfterRestoreHasUndoneCommitOfHigherLeaderEpoch() throws IOException {
     startCluster(new TierScenario());
     tier.enableTier();
@@ -307,6 +333,9 @@ class TierProofTest {
     scenario.runForMillis(15_000);
 
     assertThat(scenario.getLog(scenario.waitForLeader()).getStartOffset()).isPositive();
+    tier.waitUntilEvicted();
+    tier.moveReplicas(4, 5, 1);
+    assertThat(readCommittedKeys()).isEmpty();
   }
 
   @Test
