@@ -12,4 +12,16 @@ Halting a controller whose committed entries most voters and witnesses lack: it 
 
 **Limit.** Nodes that are started by other means, without the recovery step, still follow the newer controller. A directory with a single controller is not checked.
 
+**Why no rule removes the first limit.** Compare two histories of five controllers. In one, an operator restores all nodes but controller A. In the other, the same disks are rolled back by a fault, and A has every change.
+Every disk and every message is equal. The first requires that A yields. The second requires that A prevails: [the guarantees](../../docs/guarantees.md#controllers) promise a repair of up to four faulty controller disks,
+and the brokers cannot break the tie, because that repair may complete before any of them has started. The argument is model-written and not machine-checked.
+
+| Further evidence | Why not |
+|---|---|
+| The files are a copy, by their inodes or their volume | So is an old disk that is put back by mistake, and such a node must catch up |
+| A mark that a clean shutdown leaves in the backup | Every old disk of a cleanly stopped node has it too |
+| A mark that the restore leaves | That is what `recover-metadata` installs. An operator who omits this step omits any other |
+
+The archives are unchanged, so the restore can be repeated.
+
 **Tests.** `DivergedMetadataTest.haltsControllerThatRestoreHasLeftOut` and `LauncherReportsTest.refusesToAskCopyOnSamePortsOrToUndoRestore`.

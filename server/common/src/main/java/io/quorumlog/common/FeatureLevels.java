@@ -75,6 +75,9 @@ public final class FeatureLevels {
    */
   public static final int TIER_PROOFS = 9;
 
+  /** The lowest level whose inventories list the settings that a metadata log has changed. */
+  public static final int SETTING_CHANGES = 9;
+
   /** The lowest level at which large batches bypass the WAL, which then refers to a segment. */
   public static final int OPEN_SEGMENTS = 7;
 

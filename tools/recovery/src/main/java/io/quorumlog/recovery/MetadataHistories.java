@@ -2,12 +2,15 @@ package io.quorumlog.recovery;
 
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.raft.log.EpochHistory;
+import io.quorumlog.raft.log.LogEntry;
+import io.quorumlog.raft.log.LogPosition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The histories into which the nodes' metadata logs have diverged. Controllers that ran on an older
@@ -15,7 +18,30 @@ import java.util.Objects;
  */
 final class MetadataHistories {
   /** The latest inventory of one history. */
-  record Head(int nodeId, EpochHistory epochs, ClusterImage image) {}
+  record Head(
+      int nodeId,
+      EpochHistory epochs,
+      ClusterImage image,
+      @Nullable SettingChanges settingChanges) {
+    /** Returns the end of the entries that both histories are known to share. */
+    long findDivergenceOffset(Head other) {
+      long offset = 0;
+      for (LogPosition end : epochs.epochEnds()) {
+        for (LogPosition otherEnd : other.epochs.epochEnds()) {
+          if (end.epoch() == otherEnd.epoch()
+              && !LogEntry.areEpochIdsDifferent(
+                  getEpochId(end.epoch()), other.getEpochId(end.epoch()))) {
+            offset = Math.max(offset, Math.min(end.endOffset(), otherEnd.endOffset()));
+          }
+        }
+      }
+      return offset;
+    }
+
+    private long getEpochId(int epoch) {
+      return epochs.idsByEpoch().getOrDefault(epoch, LogEntry.NO_EPOCH_ID);
+    }
+  }
 
   private final List<Head> heads = new ArrayList<>();
   private final Map<Integer, List<Head>> headsByNodeId = new HashMap<>();
@@ -32,7 +58,8 @@ final class MetadataHistories {
                         && image.getLastBrokerEpoch() <= head.image().getLastBrokerEpoch())
             .toList();
     if (containingHeads.isEmpty()) {
-      heads.add(new Head(nodeId, inventory.metadata().history(), image));
+      heads.add(
+          new Head(nodeId, inventory.metadata().history(), image, inventory.settingChanges()));
       containingHeads = List.of(heads.getLast());
     }
     headsByNodeId.put(nodeId, containingHeads);

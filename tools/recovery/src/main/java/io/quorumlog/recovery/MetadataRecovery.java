@@ -33,9 +33,9 @@ import java.util.stream.Collectors;
 /**
  * Builds one metadata image from the inventories of a stopped cluster. It starts from the latest
  * metadata log, the <em>base</em>, and adds what the other {@link MetadataHistories} and the
- * partition logs show: the {@link LostTopics}, a {@link RetentionMerge} for each topic, the {@link
- * RecoveredBrokers}, and a {@link PartitionPlan} for each partition. It holds one image for each
- * history, and that of one more node.
+ * partition logs show: the {@link LostTopics}, the {@link SettingsMerge}, a {@link RetentionMerge}
+ * for each topic, the {@link RecoveredBrokers}, and a {@link PartitionPlan} for each partition. It
+ * holds one image for each history, and that of one more node.
  */
 public final class MetadataRecovery {
   /**
@@ -177,7 +177,7 @@ public final class MetadataRecovery {
             .toList();
     if (!divergedIds.isEmpty()) {
       onWarning.accept(
-          "The metadata logs of nodes %s diverge from that of node %d, whose settings, users, ACLs and quotas the image has. Compare them with `quorumlog dump snapshot --replay` before you start a broker"
+          "The metadata logs of nodes %s diverge from that of node %d. The image has the changes of all of them, unless another warning names a conflict"
               .formatted(divergedIds, base.identity().nodeId()));
     }
   }
@@ -190,6 +190,7 @@ public final class MetadataRecovery {
     image = applyRecords(image, lostTopics.planDeletions(absentIds, onWarning));
     image =
         lostTopics.restoreTopics(image, partitionId -> getLogs(partitionId).keySet(), onWarning);
+    image = applyRecords(image, SettingsMerge.planChanges(image, histories.getHeads(), onWarning));
     image = applyRecords(image, planSettings(image));
     image = applyRecords(image, planRestart(image));
     var position =

@@ -1,6 +1,8 @@
 package io.quorumlog.recovery;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.StartupException;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataSnapshots;
@@ -25,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  * @param quorumEpoch the highest Raft epoch that the node has seen
  * @param metadata the state after the node's readable committed entries
  * @param logs empty for a controller
+ * @param settingChanges null if they are unknown
  */
 public record NodeInventory(
     NodeIdentity identity,
     @Nullable UUID clusterId,
     int quorumEpoch,
     Snapshot metadata,
-    List<LogInventory> logs) {
+    List<LogInventory> logs,
+    @Since(FeatureLevels.SETTING_CHANGES) @Nullable SettingChanges settingChanges) {
 
   /** Reads {@code dataDirectory} without changing it, and describes damage to {@code onDamage}. */
   public static NodeInventory readDirectory(Disk dataDirectory, Consumer<String> onDamage)
@@ -55,7 +59,8 @@ public record NodeInventory(
         log.getLastEpoch(),
         log.createSnapshot(
             endOffset, MetadataSnapshots.encode(ClusterImages.replayLog(log, endOffset))),
-        isBroker ? readLogs(dataDirectory, onDamage) : List.of());
+        isBroker ? readLogs(dataDirectory, onDamage) : List.of(),
+        SettingChanges.scanLog(log, endOffset));
   }
 
   static @Nullable UUID findClusterId(Disk dataDirectory, StoredMetadataLog log)

@@ -129,7 +129,6 @@ class DivergedMetadataTest {
   }
 
   @Test
-  @ExpectedToFail("settings that remove no records come from the log with the highest Raft epoch")
   void keepsMinIsrThatTheLostMetadataHadRaised() throws IOException {
     var loss = new MetadataLoss(scenario);
     recovery.configureTopic("min.insync.replicas", "3");
