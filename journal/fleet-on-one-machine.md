@@ -64,7 +64,7 @@ it would only delay the metadata that clients need.
 | `idle` | Each node's CPU and RSS, after `warmupSeconds` |
 | `kill-broker` | `writable` and `spread`, and the time from the restart until the broker lists itself in Metadata |
 | `kill-controller` | `metadata`, and the time from the restart until the controller has applied the whole log |
-| `kill-rack` | The time from the end of every third simulated broker until all their fencings have committed |
+| `kill-rack` | The stages and costs of the loss and the return of [a rack of simulated brokers](../docs/development/benchmark.md) |
 | `request-overload` | The answered rate of `--request-rate` further heartbeats and observer requests to the active controller |
 | `topic-overload` | The rate at which 16 clients create and delete topics |
 | `history` | The time to write `--history-records` topic configuration records |

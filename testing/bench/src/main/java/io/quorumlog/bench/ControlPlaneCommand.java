@@ -1,13 +1,13 @@
 package io.quorumlog.bench;
 
 import io.quorumlog.bench.cluster.LocalCluster;
+import io.quorumlog.bench.fleet.SimulatedFleet;
 import io.quorumlog.bench.report.SampleTable;
 import io.quorumlog.bench.workload.Workload;
 import io.quorumlog.common.StartupException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -46,7 +46,7 @@ final class ControlPlaneCommand implements Callable<Integer> {
       names = {"-w", "--workload"},
       paramLabel = "NAME|FILE",
       description =
-          "The cluster and its topics, and in durationSeconds the length of the idle and overload phases (default: ${DEFAULT-VALUE}).")
+          "The cluster and its topics, and in durationSeconds the length of the idle and overload phases and of a rack's outage (default: ${DEFAULT-VALUE}).")
   private String workloadName = "standard";
 
   @Mixin private WorkloadOverrides overrides = new WorkloadOverrides();
@@ -115,9 +115,8 @@ final class ControlPlaneCommand implements Callable<Integer> {
       throw new StartupException(
           "--repeat, --request-rate and --history-records must be at least 1");
     }
-    if (Collections.frequency(phases, Phase.KILL_RACK) > (simulatedBrokerCount >= 3 ? 1 : 0)) {
-      throw new StartupException(
-          "the phase kill-rack needs at least 3 --simulated-brokers, and can run once");
+    if (phases.contains(Phase.KILL_RACK) && simulatedBrokerCount < SimulatedFleet.RACK_COUNT) {
+      throw new StartupException("the phase kill-rack needs at least 3 --simulated-brokers");
     }
     if (!clusterOptions.hasLocalNodes() || clusterOptions.startsKafka()) {
       throw new StartupException(

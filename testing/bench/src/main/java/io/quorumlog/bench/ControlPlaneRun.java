@@ -8,7 +8,9 @@ import io.quorumlog.bench.cluster.ProcessUsage;
 import io.quorumlog.bench.fault.IdleFailovers;
 import io.quorumlog.bench.fault.NodeEventLog;
 import io.quorumlog.bench.fault.RecoveryWaiter;
+import io.quorumlog.bench.fleet.RequestSenders;
 import io.quorumlog.bench.fleet.SimulatedFleet;
+import io.quorumlog.bench.fleet.SimulatedPlacement;
 import io.quorumlog.bench.report.FaultMeasure;
 import io.quorumlog.bench.report.SampleTable;
 import io.quorumlog.bench.workload.TopicSet;
@@ -18,6 +20,7 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.Directories;
 import io.quorumlog.launcher.NodeProbe;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.node.NodeRole;
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,12 +30,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,13 +57,10 @@ final class ControlPlaneRun implements Closeable {
   private final List<String> topicNames;
   private final List<String> simulatedTopicNames;
 
-  /** Has at least one broker, through which the controllers report their offsets. */
+  /** One sender, through which the controllers report their offsets. */
+  private final RequestSenders offsetProbe;
+
   private final SimulatedFleet simulatedFleet;
-
-  /** Every third simulated broker, and so one replica of each of their partitions. */
-  private final List<Integer> rackBrokerIds;
-
-  private @Nullable SimulatedFleet simulatedRack;
 
   ControlPlaneRun(
       ControlPlaneCommand options, Workload workload, LocalCluster cluster, SampleTable samples)
@@ -79,21 +76,18 @@ final class ControlPlaneRun implements Closeable {
         listNames(
             topicPrefix + "simulated-",
             workload.topics() * options.simulatedBrokerCount / workload.brokers());
-    Map<Boolean, List<Integer>> idsByRackMembership =
-        listIds(FIRST_SIMULATED_ID, Math.max(1, options.simulatedBrokerCount)).stream()
-            .collect(Collectors.partitioningBy(id -> (id - FIRST_SIMULATED_ID) % 3 == 2));
-    rackBrokerIds = Objects.requireNonNull(idsByRackMembership.get(true));
-    simulatedFleet = startFleet(Objects.requireNonNull(idsByRackMembership.get(false)));
-    simulatedRack = rackBrokerIds.isEmpty() ? null : startFleet(rackBrokerIds);
-  }
-
-  private SimulatedFleet startFleet(List<Integer> brokerIds) throws IOException {
-    return new SimulatedFleet(
-        cluster.getSecretFile(),
-        listNodes(NodeRole.CONTROLLER),
-        brokerIds,
-        HEARTBEAT_INTERVAL,
-        HEARTBEATS_PER_STATUS);
+    offsetProbe =
+        new RequestSenders(
+            cluster.getSecretFile(),
+            listNodes(NodeRole.CONTROLLER),
+            List.of(FIRST_SIMULATED_ID - 1),
+            HEARTBEAT_INTERVAL,
+            HEARTBEATS_PER_STATUS);
+    simulatedFleet =
+        new SimulatedFleet(
+            cluster.getSecretFile(),
+            listNodes(NodeRole.CONTROLLER),
+            listIds(FIRST_SIMULATED_ID, options.simulatedBrokerCount));
   }
 
   /**
@@ -104,7 +98,7 @@ final class ControlPlaneRun implements Closeable {
       samples.addSample("start seconds", cluster.getStartSeconds());
     }
     NodeEventLog logs = new NodeEventLog(cluster.listLogFiles());
-    createTopics(logs);
+    createTopics();
     boolean isUndisturbed = recordDisturbances("create", logs, 0, 0);
     for (Phase phase : options.phases) {
       LOG.info("Running the phase {}", phase);
@@ -113,7 +107,7 @@ final class ControlPlaneRun implements Closeable {
         case IDLE -> measureIdleUsage();
         case KILL_BROKER -> killBrokers();
         case KILL_CONTROLLER -> killControllers();
-        case KILL_RACK -> killRack(logs);
+        case KILL_RACK -> killRack();
         case REQUEST_OVERLOAD -> overloadWithRequests();
         case TOPIC_OVERLOAD -> overloadWithTopics();
         case HISTORY -> writeHistory();
@@ -124,7 +118,9 @@ final class ControlPlaneRun implements Closeable {
               phase.toString(),
               logs,
               phase == Phase.KILL_CONTROLLER ? options.repeatCount : 0,
-              phase == Phase.KILL_RACK ? rackBrokerIds.size() : 0);
+              phase == Phase.KILL_RACK
+                  ? simulatedFleet.listBrokerIds(RackOutage.RACK_INDEX).size()
+                  : 0);
     }
     return isUndisturbed;
   }
@@ -132,9 +128,7 @@ final class ControlPlaneRun implements Closeable {
   @Override
   public void close() throws IOException {
     simulatedFleet.close();
-    if (simulatedRack != null) {
-      simulatedRack.close();
-    }
+    offsetProbe.close();
     client.close();
   }
 
@@ -156,8 +150,7 @@ final class ControlPlaneRun implements Closeable {
     return electionCount == 0 && handoverCount == 0 && fencingCount == 0;
   }
 
-  private void createTopics(NodeEventLog logs)
-      throws IOException, InterruptedException, TimeoutException {
+  private void createTopics() throws IOException, InterruptedException, TimeoutException {
     try (var administrator = new TopicAdministrator(metadataLoad.bootstrapServers(), workload)) {
       long startNanos = System.nanoTime();
       var topics =
@@ -170,15 +163,30 @@ final class ControlPlaneRun implements Closeable {
       samples.addSample("create seconds", getSecondsSince(startNanos));
     }
     if (options.simulatedBrokerCount > 0) {
-      simulatedFleet.registerBrokers();
-      if (simulatedRack != null) {
-        simulatedRack.registerBrokers();
+      metadataLoad.pinTopic(TopicImage.OFFSETS_TOPIC_NAME);
+      for (int rackIndex = 0; rackIndex < SimulatedFleet.RACK_COUNT; rackIndex++) {
+        simulatedFleet.startRack(rackIndex);
+        List<Integer> brokerIds = simulatedFleet.listBrokerIds(rackIndex);
+        RecoveryWaiter.waitUntil(
+            "the simulated brokers of rack %d were unfenced".formatted(rackIndex),
+            () ->
+                brokerIds.stream()
+                    .map(simulatedFleet.getMetadata().getLatestImage()::getBroker)
+                    .allMatch(broker -> broker != null && RackOutage.isActive(broker)));
+        LOG.info("Started the {} simulated brokers of rack {}", brokerIds.size(), rackIndex);
       }
-      RecoveryWaiter.waitUntil(
-          "the simulated brokers were unfenced",
-          () -> logs.countEvents(NodeEvent.UNFENCING_DECIDED) >= options.simulatedBrokerCount);
       metadataLoad.createAssignedTopics(
-          simulatedTopicNames, listIds(FIRST_SIMULATED_ID, options.simulatedBrokerCount));
+          simulatedTopicNames,
+          new SimulatedPlacement(
+              simulatedFleet.getMetadata().getLatestImage(),
+              listNodes(NodeRole.BROKER).stream().map(NodeEntry::id).toList(),
+              (long) simulatedTopicNames.size() * workload.partitionsPerTopic()));
+      long endOffset = client.describeQuorum().highWatermark();
+      RecoveryWaiter.waitUntil(
+          "the simulated brokers had applied their topics",
+          () -> simulatedFleet.getMinAppliedOffset() >= endOffset);
+      simulatedFleet.completeSetUp();
+      LOG.info("Created {} topics on the simulated brokers", simulatedTopicNames.size());
       samples.addSample("simulated brokers", options.simulatedBrokerCount);
       samples.addSample(
           "simulated partitions",
@@ -227,18 +235,9 @@ final class ControlPlaneRun implements Closeable {
     }
   }
 
-  private void killRack(NodeEventLog logs)
-      throws IOException, InterruptedException, TimeoutException {
-    long startNanos = System.nanoTime();
-    Objects.requireNonNull(simulatedRack).close();
-    simulatedRack = null;
-    RecoveryWaiter.waitUntil(
-        "the fencing of the rack has committed",
-        () ->
-            logs.countEvents(NodeEvent.FENCING_DECIDED) >= rackBrokerIds.size()
-                && logs.countEvents(NodeEvent.BROKER_CHANGE_APPENDED)
-                    <= logs.countEvents(NodeEvent.BROKER_CHANGE_COMMITTED));
-    samples.addSample("kill-rack fencedSeconds", getSecondsSince(startNanos));
+  private void killRack() throws IOException, InterruptedException, TimeoutException {
+    Thread.sleep(Duration.ofSeconds(workload.warmupSeconds()));
+    new RackOutage(simulatedFleet, findActiveController(), samples).runOutage(getPhaseDuration());
   }
 
   private void killControllers() throws IOException, InterruptedException, TimeoutException {
@@ -253,7 +252,7 @@ final class ControlPlaneRun implements Closeable {
       samples.addSample(
           "kill-controller restartSeconds",
           restartNode(
-              controller, () -> simulatedFleet.getAppliedOffset(controller.id()) >= endOffset));
+              controller, () -> offsetProbe.getAppliedOffset(controller.id()) >= endOffset));
       // The restarted voter must be verified before the next kill, or that one is a second failure.
       Thread.sleep(Duration.ofSeconds(1));
     }
@@ -279,7 +278,7 @@ final class ControlPlaneRun implements Closeable {
     Duration interval =
         Duration.ofSeconds(2L * OVERLOAD_BROKER_COUNT).dividedBy(options.requestsPerSecond);
     try (var senders =
-        new SimulatedFleet(
+        new RequestSenders(
             cluster.getSecretFile(),
             List.of(findActiveController()),
             listIds(FIRST_OVERLOAD_ID, OVERLOAD_BROKER_COUNT),

@@ -1,13 +1,16 @@
 package io.quorumlog.bench;
 
+import io.quorumlog.bench.fleet.SimulatedPlacement;
 import io.quorumlog.bench.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -19,7 +22,11 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 
 /** Changes metadata in bulk through stock admin clients. */
@@ -34,23 +41,44 @@ record MetadataLoad(String bootstrapServers, Workload workload) {
     void sendRequests(Admin admin) throws InterruptedException, ExecutionException;
   }
 
-  /** Creates {@code names} with replicas on neighbors among {@code brokerIds}. */
-  void createAssignedTopics(List<String> names, List<Integer> brokerIds)
+  /**
+   * Reassigns one partition to its own replicas, so that the balancer leaves {@code name} alone.
+   */
+  void pinTopic(String name) throws InterruptedException {
+    try (Admin admin = createAdmin()) {
+      TopicPartitionInfo partition =
+          TopicAdministrator.awaitResult(
+                  "describe topic " + name, admin.describeTopics(List.of(name)).allTopicNames())
+              .values()
+              .iterator()
+              .next()
+              .partitions()
+              .getFirst();
+      List<Integer> replicas = partition.replicas().stream().map(Node::id).toList();
+      TopicAdministrator.awaitResult(
+          "pin topic " + name,
+          admin
+              .alterPartitionReassignments(
+                  Map.of(
+                      new TopicPartition(name, partition.partition()),
+                      Optional.of(new NewPartitionReassignment(replicas))))
+              .all());
+    }
+  }
+
+  /** Creates {@code names} on the simulated brokers. */
+  void createAssignedTopics(List<String> names, SimulatedPlacement placement)
       throws InterruptedException {
-    int partitionCount = 0;
     try (Admin admin = createAdmin()) {
       for (List<String> batch :
           splitNames(names, Math.max(1, PARTITIONS_PER_REQUEST / workload.partitionsPerTopic()))) {
         List<NewTopic> topics = new ArrayList<>();
         for (String name : batch) {
           Map<Integer, List<Integer>> assignments = new HashMap<>();
-          for (int partition = 0; partition < workload.partitionsPerTopic(); partition++) {
-            int leaderIndex = partitionCount++;
-            assignments.put(
-                partition,
-                IntStream.range(leaderIndex, leaderIndex + workload.replicationFactor())
-                    .mapToObj(index -> brokerIds.get(index % brokerIds.size()))
-                    .toList());
+          for (int[] replicas :
+              placement.placeTopic(
+                  name, workload.partitionsPerTopic(), workload.replicationFactor())) {
+            assignments.put(assignments.size(), Arrays.stream(replicas).boxed().toList());
           }
           topics.add(new NewTopic(name, assignments));
         }

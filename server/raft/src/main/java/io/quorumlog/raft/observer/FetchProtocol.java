@@ -7,9 +7,9 @@ import io.quorumlog.runtime.Service;
 import java.util.concurrent.TimeUnit;
 
 /** The timing of the connections between observers and controllers, which both ends follow. */
-final class FetchProtocol {
+public final class FetchProtocol {
   /** How often each end checks its timeouts. */
-  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A controller closes the connection of an observer that has been silent for this long. */
   static final long SESSION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
@@ -20,7 +20,7 @@ final class FetchProtocol {
    */
   static final int MAX_MESSAGE_LEVEL = FeatureLevels.RAFT_EPOCH_IDS;
 
-  static final VoterLink.Protocol<FetchMessage> LINK =
+  public static final VoterLink.Protocol<FetchMessage> LINK =
       new VoterLink.Protocol<>(
           Service.METADATA_FETCH,
           FetchMessage.CODEC,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the controller from which an observer fetches. Observers prefer different controllers,
  * leave one that disconnects or withholds committed entries, and return to it later.
  */
-final class SourceSelector {
+public final class SourceSelector {
   static final int NO_SOURCE = -1;
   private static final long RETURN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_BACKOFF_EXPONENT = 8;
@@ -44,7 +44,7 @@ final class SourceSelector {
   private int hintVoterId;
   private long hintCommitOffset;
 
-  SourceSelector(
+  public SourceSelector(
       EventLoop loop,
       Settings settings,
       int observerId,
@@ -59,18 +59,18 @@ final class SourceSelector {
     this.observerId = observerId;
   }
 
-  void setVoterIds(Collection<Integer> newVoterIds) {
+  public void setVoterIds(Collection<Integer> newVoterIds) {
     voterIds.clear();
     voterIds.addAll(newVoterIds);
     Collections.rotate(voterIds, -observerId);
   }
 
-  int getSourceId() {
+  public int getSourceId() {
     return sourceId;
   }
 
   /** Replaces a source that is missing or no longer usable. */
-  void selectUsableSource() {
+  public void selectUsableSource() {
     if (sourceId == NO_SOURCE || !isUsable.test(sourceId)) {
       List<Integer> usableIds = voterIds.stream().filter(isUsable::test).toList();
       if (usableIds.isEmpty()) {
@@ -84,7 +84,7 @@ final class SourceSelector {
     }
   }
 
-  void handleCommitHint(int voterId, long commitOffset) {
+  public void handleCommitHint(int voterId, long commitOffset) {
     if (voterId == sourceId || !isUsable.test(voterId)) {
       return;
     }
@@ -102,7 +102,7 @@ final class SourceSelector {
   }
 
   /** Restarts the lag timeout, since data has arrived. */
-  void handleProgress(boolean hasLogGrown) {
+  public void handleProgress(boolean hasLogGrown) {
     if (hasLogGrown) {
       backoffExponent = 0;
     }

@@ -1,204 +1,145 @@
 package io.quorumlog.bench.fleet;
 
-import io.netty.buffer.ByteBuf;
-import io.quorumlog.common.Endpoint;
-import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.common.FeatureRange;
-import io.quorumlog.controllerclient.message.ControllerRequest;
-import io.quorumlog.controllerclient.message.ControllerResponse;
-import io.quorumlog.controllerclient.message.ControllerStatus;
-import io.quorumlog.controllerclient.message.LivenessMessage;
-import io.quorumlog.raft.log.LogPosition;
-import io.quorumlog.raft.message.FetchMessage;
+import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.Settings;
+import io.quorumlog.controllerclient.IncarnationHistory;
+import io.quorumlog.controllerclient.LocalReplicas;
+import io.quorumlog.controllerclient.QuorumSession;
+import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.PeerObservation;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.runtime.EventLoop;
-import io.quorumlog.runtime.Service;
+import io.quorumlog.runtime.NodeIdentity;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * Sends a broker's heartbeats, observer statuses and fetches, and discards the fetched metadata. It
- * has no client listener, so clients never learn of it. Confined to its loop.
+ * One process of a broker that has a real {@link QuorumSession}, and no data. No real broker has
+ * its listener, so clients never learn of it. Confined to its main loop.
  */
-final class SimulatedBroker {
-  /** The timing of a broker that registered long ago and has no delays. */
-  private static final LivenessMessage.Timing TIMING =
-      new LivenessMessage.Timing(
-          1, 0, TimeUnit.MILLISECONDS.toNanos(100), TimeUnit.HOURS.toNanos(1), 0, 0, 0, 0, 0);
+final class SimulatedBroker implements LocalReplicas {
+  /** Nothing is written, so every simulated WAL stays at this position. */
+  static final long WAL_POSITION = 1;
 
-  /** A sender that falls further behind its schedule skips intervals, and reports a lower rate. */
-  private static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final Observation ALIVE = new Observation(Observation.Status.ALIVE, 0);
 
   private final SimulatedFleet fleet;
-  private final EventLoop loop;
   private final int brokerId;
-  private final UUID incarnationId = UUID.randomUUID();
+  private final SharedMetadataView metadata;
+  private final QuorumSession session;
+  private final SimulatedLeader leader;
+  private final SimulatedTraffic traffic;
+  private final Set<Integer> peerIds = new TreeSet<>();
 
-  /** The preferred source of metadata comes first. */
-  private final List<Controller> controllers = new ArrayList<>();
-
-  private @Nullable UUID clusterId;
-  private @Nullable Controller source;
-  private long endOffset;
-  private long nextIntervalNanos;
-  private long intervalCount;
-  private boolean isRegistered;
-
-  SimulatedBroker(
-      SimulatedFleet fleet, EventLoop loop, int brokerId, Map<Integer, Endpoint> endpoints) {
+  SimulatedBroker(SimulatedFleet fleet, BrokerRuntime runtime, EventLoop loop, Settings settings) {
     this.fleet = fleet;
-    this.loop = loop;
-    this.brokerId = brokerId;
-    endpoints.forEach((id, endpoint) -> controllers.add(new Controller(id, endpoint)));
-    Collections.rotate(controllers, brokerId);
+    SimulatedMachine machine = runtime.machine();
+    brokerId = machine.brokerId;
+    metadata = new SharedMetadataView(fleet.getMetadata(), loop, brokerId);
+    metadata.addListener(delta -> runtime.setFeatureLevel(delta.image().getFeatures().level()));
+    var identity = new NodeIdentity(NodeIdentity.Role.BROKER, brokerId, machine.directoryId);
+    session =
+        new QuorumSession(
+            runtime,
+            loop,
+            settings,
+            identity,
+            new IncarnationHistory(runtime, loop, identity, WAL_POSITION),
+            metadata,
+            new SimulatedObserver(loop, settings, machine, fleet, metadata));
+    leader = new SimulatedLeader(fleet, loop, settings, metadata, session);
+    traffic = new SimulatedTraffic(loop, settings, metadata);
   }
 
-  void startIntervals(long intervalNanos) {
-    nextIntervalNanos = loop.getNanos() + loop.getRandom().nextLong(intervalNanos);
-    scheduleInterval(intervalNanos);
+  void startSession() {
+    session.start(this);
+    metadata.addListener(this::handleDelta);
+    traffic.startReporting();
   }
 
-  private void scheduleInterval(long intervalNanos) {
-    loop.schedule(
-        nextIntervalNanos - loop.getNanos(),
-        () -> {
-          long nowNanos = loop.getNanos();
-          nextIntervalNanos = Math.max(nextIntervalNanos, nowNanos - MAX_BACKLOG_NANOS);
-          for (; nextIntervalNanos <= nowNanos; nextIntervalNanos += intervalNanos) {
-            controllers.forEach(Controller::sendHeartbeat);
-            if (intervalCount++ % fleet.getHeartbeatsPerStatus() == 0) {
-              controllers.forEach(Controller::sendObserverStatus);
-            }
-          }
-          scheduleInterval(intervalNanos);
-        });
+  /** Reacts as to the closed links of those peers that have been killed. */
+  void handleKill() {
+    if (peerIds.stream().anyMatch(peerId -> fleet.getSilenceNanos(peerId) > 0)) {
+      session.prioritizeFetch();
+      session.reportPeerLoss();
+      leader.reviewPartitions();
+    }
   }
 
-  /** The connections to one controller. */
-  private final class Controller {
-    private final int controllerId;
-    private final ReconnectingLink heartbeats;
-    private final ReconnectingLink fetches;
-    private final ReconnectingLink requests;
-
-    Controller(int controllerId, Endpoint endpoint) {
-      this.controllerId = controllerId;
-      heartbeats =
-          new ReconnectingLink(
-              loop, controllerId, endpoint, Service.HEARTBEAT, this::handleStatus, () -> {});
-      fetches =
-          new ReconnectingLink(
-              loop,
-              controllerId,
-              endpoint,
-              Service.METADATA_FETCH,
-              this::handleFetchMessage,
-              this::abandonFetch);
-      requests =
-          new ReconnectingLink(
-              loop, controllerId, endpoint, Service.CONTROLLER, this::handleResponse, () -> {});
-    }
-
-    void sendHeartbeat() {
-      var heartbeat =
-          new LivenessMessage.Heartbeat(
-              brokerId,
-              incarnationId,
-              endOffset,
-              /* walPosition= */ 0,
-              /* requestsUnfencing= */ isRegistered,
-              /* stalled= */ false,
-              /* isMetadataWriteStalled= */ false,
-              /* isDiskNearlyFull= */ false,
-              TIMING,
-              List.of(),
-              /* maxHeapBytes= */ Long.MAX_VALUE);
-      heartbeats.sendMessage(LivenessMessage.CODEC, heartbeat);
-    }
-
-    void sendObserverStatus() {
-      fetches.sendMessage(
-          FetchMessage.CODEC,
-          new FetchMessage.ObserverStatus(
-              brokerId, clusterId, LogPosition.EMPTY, /* voterSetVersion= */ 0));
-    }
-
-    private void handleStatus(ByteBuf frame) {
-      ControllerStatus status = ControllerStatus.CODEC.decodeFully(frame);
-      fleet.recordAppliedOffset(controllerId, status.commitOffset());
-      if (status.leaderId() != controllerId || !fleet.isRegistering()) {
-        return;
+  private void handleDelta(MetadataDelta delta) {
+    ClusterImage image = delta.image();
+    if (metadata.hasNewReplica()) {
+      for (PartitionGroup group : image.listPartitionsOfBroker(brokerId).listGroups(image)) {
+        Arrays.stream(group.state().replicas()).forEach(peerIds::add);
       }
-      // A broker connects to each new active controller at once.
-      requests.openConnection();
-      if (!isRegistered && clusterId != null) {
-        requests.sendMessage(
-            ControllerRequest.Envelope.CODEC,
-            new ControllerRequest.Envelope(
-                0,
-                new ControllerRequest.Origin(status.leaderEpoch(), incarnationId, 0),
-                new ControllerRequest.Register(
-                    clusterId,
-                    brokerId,
-                    0,
-                    incarnationId,
-                    incarnationId,
-                    Map.of(),
-                    fleet.getEndpoint(),
-                    "simulated",
-                    0,
-                    /* lastLeaderEpoch= */ -1,
-                    List.of(),
-                    false,
-                    FeatureRange.createUpTo(FeatureLevels.LATEST))));
-      }
+      peerIds.remove(brokerId);
     }
+    if (metadata.hasLedPartitionChanged()
+        || metadata.hasNewReplica()
+        || delta.changedBrokerIds().contains(brokerId)
+        || !Collections.disjoint(peerIds, delta.changedBrokerIds())) {
+      leader.reviewPartitions();
+    }
+  }
 
-    private void handleResponse(ByteBuf frame) {
-      isRegistered |=
-          ControllerResponse.Envelope.CODEC.decodeFully(frame).response()
-              instanceof ControllerResponse.Completed;
+  @Override
+  public List<PeerObservation> listPeerObservations() {
+    List<PeerObservation> observations = new ArrayList<>(peerIds.size());
+    for (int peerId : peerIds) {
+      long silenceNanos = fleet.getSilenceNanos(peerId);
+      observations.add(
+          new PeerObservation(
+              peerId,
+              silenceNanos == 0
+                  ? ALIVE
+                  : new Observation(Observation.Status.DISCONNECTED, silenceNanos)));
     }
+    return observations;
+  }
 
-    private void handleFetchMessage(ByteBuf frame) {
-      switch (FetchMessage.CODEC.decodeFully(frame)) {
-        case FetchMessage.SourceStatus status -> {
-          fleet.recordAnsweredStatus();
-          // The controller serves fetches only after a status that names its cluster.
-          if (source == null && status.clusterId() != null) {
-            clusterId = status.clusterId();
-            source = this;
-            sendObserverStatus();
-            sendFetch(0);
-          }
-        }
-        case FetchMessage.Entries response -> {
-          endOffset = response.previous().endOffset() + response.entries().size();
-          sendFetch(0);
-        }
-        case FetchMessage.Chunk(_, var chunk) -> {
-          if (chunk.isLast()) {
-            endOffset = chunk.position().endOffset();
-          }
-          sendFetch(chunk.isLast() ? 0 : chunk.getEndIndex());
-        }
-        default -> {}
-      }
-    }
+  @Override
+  public long getSyncedWalPosition() {
+    return WAL_POSITION;
+  }
 
-    private void sendFetch(int snapshotByteCount) {
-      fetches.sendMessage(
-          FetchMessage.CODEC, new FetchMessage.Fetch(endOffset, snapshotByteCount, 0));
-    }
+  @Override
+  public int findLastLeaderEpoch() {
+    return -1;
+  }
 
-    private void abandonFetch() {
-      if (equals(source)) {
-        source = null;
-      }
-    }
+  @Override
+  public boolean hasLostSyncedData() {
+    return false;
+  }
+
+  @Override
+  public long getSyncStallNanos() {
+    return 0;
+  }
+
+  @Override
+  public boolean isDiskNearlyFull() {
+    return false;
+  }
+
+  @Override
+  public long getLastSyncNanos() {
+    return 0;
+  }
+
+  @Override
+  public ReplicaPosition describeReplica(PartitionId partitionId) {
+    throw new UnsupportedOperationException("a simulated broker answers no probe");
+  }
+
+  @Override
+  public void waitForSync(Runnable callback) {
+    callback.run();
   }
 }
