@@ -122,6 +122,21 @@ class CatchUpTest {
         .isLessThan(copiedBytes[2] / 2);
   }
 
+  /** The minimum window of 1 KiB copies about half as much. */
+  @Test
+  void keepsInitialWindowForShortBacklogOfRestartedFollower() {
+    TestCluster slow = createSlowCopy(500);
+    PartitionId live = slow.createPartition(1, 2);
+    // The baseline of the live latency.
+    slow.startAppend(1, live, 0).waitForResult();
+    slow.runMillis(50);
+
+    long delayedBytes = measureCopiedBytes(slow, live, Duration.ofMillis(30), 300);
+
+    assertThat(slow.getEventCount("catch_up_slowed")).isGreaterThan(5);
+    assertThat(delayedBytes).isGreaterThan(90_000);
+  }
+
   /** The window needs 20 monitor intervals of 50 ms to grow from its minimum to its maximum. */
   @Test
   void restoresCopyRateAfterLiveWritesWereDelayed() {
@@ -157,12 +172,16 @@ class CatchUpTest {
 
   /** Starts a copy of 3 MB to broker 3, whose window and syncs allow about 600 kB/s. */
   private static TestCluster createSlowCopy() {
+    return createSlowCopy(3000);
+  }
+
+  private static TestCluster createSlowCopy(int batchCount) {
     TestCluster slow =
         new TestCluster(
             4, 3, Map.of("replica.chunk.bytes", "1000", "replica.window.bytes", "32768"));
     PartitionId partitionId = slow.createPartition(1, 2, 3);
     slow.crashAndFence(3);
-    for (int value = 0; value < 3000; value++) {
+    for (int value = 0; value < batchCount; value++) {
       slow.startAppend(1, partitionId, TestBatches.createBatch(value, -1, -1, 1, 900))
           .waitForResult();
     }

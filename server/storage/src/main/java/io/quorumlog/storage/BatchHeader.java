@@ -1,6 +1,7 @@
 package io.quorumlog.storage;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
@@ -61,10 +62,15 @@ public final class BatchHeader {
    * leader epoch.
    */
   public static int computeChecksum(ByteBuf buffer, int batchIndex) {
+    int sizeBytes = getBatchSizeBytes(buffer, batchIndex);
+    ByteBuffer view = buffer.nioBuffer(batchIndex, sizeBytes);
+    return computeChecksum(view, view.position(), sizeBytes);
+  }
+
+  /** Changes the position and the limit of {@code view}, so that many batches can share it. */
+  public static int computeChecksum(ByteBuffer view, int batchIndex, int sizeBytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(
-        buffer.nioBuffer(
-            batchIndex + ATTRIBUTES, getBatchSizeBytes(buffer, batchIndex) - ATTRIBUTES));
+    checksum.update(view.limit(batchIndex + sizeBytes).position(batchIndex + ATTRIBUTES));
     return (int) checksum.getValue();
   }
 

@@ -51,7 +51,7 @@ public final class StorageSettings {
           32 * MIB,
           4 * KIB,
           1024 * MIB,
-          "How much WAL a checkpoint moves to a segment: up to four times this under heavy load or with many partitions or producers, and less with a small heap and small batches.");
+          "How much WAL a checkpoint moves to a segment: up to four times this under heavy load, during a catch-up or with many partitions or producers, and less with a small heap and small batches.");
   public static final Setting<Duration> CHECKPOINT_INTERVAL =
       Setting.ofMillis(
           "log.checkpoint.interval.ms",

@@ -141,7 +141,7 @@ final class CatchUpSender implements ConnectionHandler {
     if (isDelayed) {
       environment.runtime().countEvent("replication.catch_up_slowed");
     }
-    window.adaptSize(isDelayed);
+    window.adaptSize(isDelayed, peer.isWarmingUp(), remainingBytes);
     if (environment.clock().hasElapsed(estimateNanos, ESTIMATE_INTERVAL_NANOS)) {
       estimateNanos = environment.clock().getNanos();
       sessions.removeIf(session -> !session.isCatchingUp());

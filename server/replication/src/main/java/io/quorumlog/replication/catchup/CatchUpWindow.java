@@ -20,6 +20,9 @@ final class CatchUpWindow {
   private static final int INITIAL_SIZE_DIVISOR = 8;
   private static final int MAX_PACED_SIZE_DIVISOR = 2;
 
+  /** The size of a short backlog, as a multiple of replica.window.bytes. */
+  private static final int SHORT_BACKLOG_WINDOW_COUNT = 16;
+
   private final ReplicationEnvironment environment;
   private final Runnable onSampleStart;
   private double pacedBytes;
@@ -47,13 +50,19 @@ final class CatchUpWindow {
     return Math.clamp(getSizeBytes() / 8, Math.max(1, maxBytes / 4), maxBytes);
   }
 
-  /** Called once per monitor interval while there is a backlog. */
-  void adaptSize(boolean areWritesDelayed) {
+  /**
+   * Called once per monitor interval while there is a backlog. The short backlog of a restarted
+   * peer keeps the initial size. A rack's return delays writes whatever the window, and a smaller
+   * one would only prolong that (journal/returning-rack-copy.md).
+   */
+  void adaptSize(boolean areWritesDelayed, boolean isPeerWarmingUp, long remainingBytes) {
     int windowBytes = environment.config().windowBytes();
+    boolean isShortReturn =
+        isPeerWarmingUp && remainingBytes <= (long) SHORT_BACKLOG_WINDOW_COUNT * windowBytes;
     pacedBytes =
         Math.clamp(
             pacedBytes * (areWritesDelayed ? DECAY_PER_INTERVAL : GROWTH_PER_INTERVAL),
-            (double) windowBytes / MIN_SIZE_DIVISOR,
+            (double) windowBytes / (isShortReturn ? INITIAL_SIZE_DIVISOR : MIN_SIZE_DIVISOR),
             (double) windowBytes / MAX_PACED_SIZE_DIVISOR);
   }
 

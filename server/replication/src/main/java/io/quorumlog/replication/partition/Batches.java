@@ -5,6 +5,7 @@ import io.quorumlog.replication.link.AppendEntry;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.ReadableLog;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,12 @@ final class Batches {
     // Records can be deleted up to the middle of a batch, which then begins before an empty log.
     long lowestBaseOffset = log.getStartOffset() == nextOffset ? 0 : nextOffset;
     int lastEpoch = Math.max(0, log.getLastEpoch());
+    if (!batches.isReadable()) {
+      return null;
+    }
     int batchIndex = batches.readerIndex();
+    ByteBuffer view = batches.nioBuffer();
+    int viewShift = view.position() - batchIndex;
     while (batchIndex < batches.writerIndex()) {
       int remainingBytes = batches.writerIndex() - batchIndex;
       int sizeBytes =
@@ -59,7 +65,7 @@ final class Batches {
       }
       if (batches.getByte(batchIndex + BatchHeader.MAGIC) != MAGIC_V2
           || batches.getInt(batchIndex + BatchHeader.CRC)
-              != BatchHeader.computeChecksum(batches, batchIndex)) {
+              != BatchHeader.computeChecksum(view, batchIndex + viewShift, sizeBytes)) {
         return "batch after offset %d has a wrong magic byte or checksum".formatted(nextOffset);
       }
       long baseOffset = batches.getLong(batchIndex + BatchHeader.BASE_OFFSET);

@@ -156,6 +156,13 @@ final class Checkpointer {
 
   private long lastStartNanos;
   private long lastCheckpointFileBytes;
+
+  /**
+   * The size of the blocks since the last checkpoint started. They count only toward the urgent
+   * size, so that a short copy does not share its core with a series of checkpoints.
+   */
+  private long blockBytes;
+
   private WalCursor lastWalStart;
   private boolean isDue;
 
@@ -306,6 +313,12 @@ final class Checkpointer {
     cachedBatches.countBatch(position);
   }
 
+  /** Counts a {@code BatchBlock}, whose replay costs as much as that of one batch. */
+  void countAppendedBlock(long position, int sizeBytes) {
+    countAppendedBatch(position);
+    blockBytes += sizeBytes;
+  }
+
   /** Returns the WAL position below which logs drop the index entries of checkpointed batches. */
   long getMinCachedPosition() {
     return Math.max(wal.getBuffer().getStartPosition(), cachedBatches.getMinPosition());
@@ -367,6 +380,7 @@ final class Checkpointer {
       phase = Phase.APPENDING_HIGH_WATERMARKS;
       producerGrowth.startCheckpoint();
       batchGrowth.startCheckpoint();
+      blockBytes = 0;
       listener.appendHighWatermarks(this::awaitSync);
     }
     if (phase == Phase.AWAITING_SNAPSHOT && wal.finishFrame()) {
@@ -546,7 +560,7 @@ final class Checkpointer {
     return producerGrowth.needsCheckpoint()
         || batchGrowth.needsCheckpoint()
         || walBytes >= URGENT_SIZE_FACTOR * checkpointBytes
-        || (walBytes >= checkpointBytes
+        || (walBytes - blockBytes >= checkpointBytes
             && walBytes >= MIN_WAL_TO_CHECKPOINT_RATIO * lastCheckpointFileBytes
             && loop.getNanos() - lastStartNanos >= MIN_INTERVAL_NANOS)
         || wal.getSyncedCursor().generation() - lastWalStart.generation() >= MAX_GENERATION_COUNT;

@@ -1,6 +1,7 @@
 package io.quorumlog.storage.engine;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -19,9 +20,11 @@ import io.quorumlog.storage.cleaner.CompactionPermit;
 import io.quorumlog.storage.cleaner.CompactionRequest;
 import io.quorumlog.storage.cleaner.RangePatch;
 import io.quorumlog.storage.state.BatchBlock;
+import io.quorumlog.storage.state.CommittedRun;
 import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.RetentionLimits;
+import io.quorumlog.storage.state.SnapshotChunk;
 import io.quorumlog.storage.state.SpillState;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TimestampScans;
@@ -377,33 +380,70 @@ final class WalPartitionLog implements PartitionLog {
   public void appendBatches(ByteBuf batches, long committedOffset) {
     checkBatches(batches);
     long maxBlockOffset =
-        store.getFeatureLevel() >= FeatureLevels.BLOCK_ENTRIES
-            ? Math.min(committedOffset, state.snapshot.offset())
-            : 0;
+        store.getFeatureLevel() >= FeatureLevels.BLOCK_ENTRIES ? committedOffset : 0;
     for (int index = batches.readerIndex(); index < batches.writerIndex(); ) {
-      int sizeBytes = BatchHeader.getBatchSizeBytes(batches, index);
       markStored();
-      BatchBlock block =
-          state.endOffset < maxBlockOffset
-              ? BatchBlock.findBlock(batches, index, maxBlockOffset, store.getMaxBlockBytes())
-              : null;
-      long position;
-      if (block != null && block.batchCount() > 1) {
-        sizeBytes = block.sizeBytes();
-        position = wal.appendBlock(partitionId, block, batches, index);
-        state.applyBlock(batches, index, position, sizeBytes, block.value());
-        store.countBlock();
-      } else {
-        position = wal.appendBatch(partitionId, state.highWatermark, batches, index, sizeBytes);
-        state.applyBatch(batches, index, position, store.getCoarseTimeMillis());
-      }
-      store.getCheckpointer().countAppendedBatch(position);
+      int nextIndex =
+          state.endOffset < maxBlockOffset ? appendBlocks(batches, index, maxBlockOffset) : index;
+      index = nextIndex > index ? nextIndex : appendBatch(batches, index);
       loggedHighWatermark = state.highWatermark;
-      index += sizeBytes;
     }
     producers.handleAppend();
     measureTransactions();
     store.syncIfOverloaded();
+  }
+
+  /** Returns the index after the batch. */
+  private int appendBatch(ByteBuf batches, int index) {
+    int sizeBytes = BatchHeader.getBatchSizeBytes(batches, index);
+    long position = wal.appendBatch(partitionId, state.highWatermark, batches, index, sizeBytes);
+    state.applyBatch(batches, index, position, store.getCoarseTimeMillis());
+    store.getCheckpointer().countAppendedBatch(position);
+    return index + sizeBytes;
+  }
+
+  /**
+   * Appends a block below the snapshot, or a {@link CommittedRun} above it. Returns the index after
+   * those batches, which is {@code firstIndex} if neither starts there.
+   */
+  private int appendBlocks(ByteBuf batches, int firstIndex, long committedOffset) {
+    int maxBytes = store.getMaxBlockBytes();
+    if (state.endOffset < state.snapshot.offset()) {
+      long maxOffset = Math.min(committedOffset, state.snapshot.offset());
+      BatchBlock block = BatchBlock.findBlock(batches, firstIndex, maxOffset, maxBytes);
+      return block.batchCount() > 1 ? appendBlock(batches, firstIndex, block) : firstIndex;
+    }
+    long nowMillis = store.getCoarseTimeMillis();
+    CommittedRun run =
+        CommittedRun.findRun(
+            batches, firstIndex, state.endOffset, committedOffset, maxBytes, nowMillis);
+    if (run == null) {
+      return firstIndex;
+    }
+    int index = firstIndex;
+    while (state.endOffset < run.endOffset()) {
+      index =
+          appendBlock(
+              batches, index, BatchBlock.findBlock(batches, index, run.endOffset(), maxBytes));
+    }
+    if (!run.parts().isEmpty()) {
+      // A frame ends only between mutations, so no replay finds the blocks without this entry.
+      byte[] chunk =
+          SnapshotChunk.CODEC.encodeToBytes(
+              SnapshotChunk.Producers.encodeParts(run.parts(), nowMillis));
+      appendPayload(WalEntry.Type.SNAPSHOT_CHUNK, Unpooled.wrappedBuffer(chunk));
+      run.parts().forEach(state.producers::addCommittedPart);
+    }
+    return index;
+  }
+
+  /** Returns the index after the block. */
+  private int appendBlock(ByteBuf batches, int firstIndex, BatchBlock block) {
+    long position = wal.appendBlock(partitionId, block, batches, firstIndex);
+    state.applyBlock(batches, firstIndex, position, block.sizeBytes(), block.value());
+    store.countBlock();
+    store.getCheckpointer().countAppendedBlock(position, block.sizeBytes());
+    return firstIndex + block.sizeBytes();
   }
 
   @Override
@@ -777,18 +817,12 @@ final class WalPartitionLog implements PartitionLog {
           batches.getLong(index + BatchHeader.BASE_OFFSET),
           endOffset == state.startOffset ? 0 : endOffset,
           Long.MAX_VALUE);
-      checkRange(
-          "batch endOffset",
-          BatchHeader.getEndOffset(batches, index),
-          endOffset + 1,
-          Long.MAX_VALUE);
-      checkRange(
-          "leaderEpoch",
-          batches.getInt(index + BatchHeader.LEADER_EPOCH),
-          lastEpoch,
-          Integer.MAX_VALUE);
-      endOffset = BatchHeader.getEndOffset(batches, index);
-      lastEpoch = batches.getInt(index + BatchHeader.LEADER_EPOCH);
+      long batchEndOffset = BatchHeader.getEndOffset(batches, index);
+      checkRange("batch endOffset", batchEndOffset, endOffset + 1, Long.MAX_VALUE);
+      int batchEpoch = batches.getInt(index + BatchHeader.LEADER_EPOCH);
+      checkRange("leaderEpoch", batchEpoch, lastEpoch, Integer.MAX_VALUE);
+      endOffset = batchEndOffset;
+      lastEpoch = batchEpoch;
       index += sizeBytes;
     }
   }

@@ -4,9 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.quorumlog.storage.BatchHeader;
 
 /**
- * Consecutive batches of one leader epoch below a state snapshot, which are committed and change no
- * producer state. They share one WAL entry and one entry of the {@link TailIndex}, so that copying
- * a log costs the same whatever the size of its batches (journal/rebuild.md).
+ * Consecutive committed batches of one leader epoch, whose effect on the producer state is stored
+ * in a state snapshot or with their {@link CommittedRun}. They share one WAL entry and one entry of
+ * the {@link TailIndex}, so that copying a log costs the same whatever the size of its batches
+ * (journal/rebuild.md).
  *
  * @param value what replay needs beside the first batch's header, as two unsigned 32-bit halves: by
  *     how much the end offset and the largest timestamp exceed those of that batch

@@ -369,7 +369,7 @@ public final class LogState {
   public void applySnapshotChunk(SnapshotChunk chunk, long nowMillis) {
     switch (chunk) {
       case SnapshotChunk.Producers parts -> {
-        parts.decodeParts(nowMillis).forEach(producers::addPart);
+        parts.decodeParts(nowMillis).forEach(producers::addCommittedPart);
         spill = spill.withoutEndOffset();
       }
       case SnapshotChunk.Aborted aborted ->

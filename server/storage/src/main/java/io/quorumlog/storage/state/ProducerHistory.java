@@ -81,6 +81,14 @@ public final class ProducerHistory {
     return history;
   }
 
+  /** Returns an empty history with an array of its own, for {@link #addCommittedBatch}. */
+  static ProducerHistory createForOneEpoch(long producerId, long nowMillis) {
+    int batchCapacity = 2 * RETAINED_BATCH_COUNT;
+    var history = new ProducerHistory(new long[computeLength(batchCapacity)], 0);
+    history.initialize(producerId, batchCapacity, nowMillis);
+    return history;
+  }
+
   /**
    * Returns the history of a producer of which {@code older} and {@code newer} are parts. They may
    * have batches in common.
@@ -202,6 +210,14 @@ public final class ProducerHistory {
 
   public long getLastEndOffset() {
     return getEndOffset(getBatchCount() - 1);
+  }
+
+  /** Requires that all batches of this history are committed, and have the same leader epoch. */
+  void addCommittedBatch(ByteBuf batches, int batchIndex, long nowMillis) {
+    if (getBatchCount() == getBatchCapacity()) {
+      removeFirstBatches(getBatchCount() - RETAINED_BATCH_COUNT);
+    }
+    addBatch(batches, batchIndex, nowMillis);
   }
 
   /** Requires {@link #ensureFreeCapacity}. */

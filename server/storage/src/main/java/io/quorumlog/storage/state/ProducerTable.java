@@ -74,9 +74,24 @@ public final class ProducerTable {
         older == null ? part : ProducerHistory.joinParts(older, part), producers);
   }
 
+  /** Like {@link #addPart}, for a part that is committed and so supersedes earlier batches. */
+  public void addCommittedPart(StoredProducer part) {
+    StoredProducer older = copyProducer(part.producerId());
+    ProducerHistory.restoreHistory(
+        older == null ? part : ProducerHistory.joinParts(older, part).removeObsoleteBatches(),
+        producers);
+  }
+
+  /** Returns the id of the producer whose history gets the batch, or a negative value. */
+  static long readProducerId(ByteBuf batches, int batchIndex) {
+    return BatchHeader.isControl(batches, batchIndex)
+        ? -1
+        : batches.getLong(batchIndex + BatchHeader.PRODUCER_ID);
+  }
+
   public void addBatch(ByteBuf batches, int batchIndex, long highWatermark, long nowMillis) {
-    long producerId = batches.getLong(batchIndex + BatchHeader.PRODUCER_ID);
-    if (producerId < 0 || BatchHeader.isControl(batches, batchIndex)) {
+    long producerId = readProducerId(batches, batchIndex);
+    if (producerId < 0) {
       return;
     }
     ProducerHistory history = producers.findHistory(producerId);

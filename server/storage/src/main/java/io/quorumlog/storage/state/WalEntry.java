@@ -44,7 +44,7 @@ public final class WalEntry {
     LOST_PRODUCERS(14),
     /** Discards the producer state. The value is the offset of the snapshot that replaces it. */
     SNAPSHOT_START(15),
-    /** The payload is one {@link SnapshotChunk}. */
+    /** The payload is one {@link SnapshotChunk}, of a snapshot or of a {@link CommittedRun}. */
     SNAPSHOT_CHUNK(16),
     SNAPSHOT_ABANDONED(17),
     /** The payload is several batches, and the value is that of their {@link BatchBlock}. */
