@@ -49,7 +49,8 @@ record RunningNode(Node node, SystemRuntime runtime) {
     Node node = role.startNode(runtime, settings);
     var monitor = new NodeMonitor(node, runtime, settings);
     if (node instanceof BrokerNode broker && Boolean.getBoolean("quorumlog.watchdog")) {
-      runtime.getWatchdog().startProcess(broker.getLoop());
+      String cache = System.getProperty("quorumlog.watchdog.cache");
+      runtime.getWatchdog().startProcess(broker.getLoop(), cache == null ? null : "-XX:AOTCache=" + cache);
     }
     runtime.startLoops();
     monitor.startServing();

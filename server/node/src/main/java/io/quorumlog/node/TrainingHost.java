@@ -1,8 +1,11 @@
 package io.quorumlog.node;
 
+import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.node.config.ConfigReport;
 import io.quorumlog.node.config.NodeConfigFiles;
+import io.quorumlog.runtime.system.AddressSpaceHolder;
+import io.quorumlog.runtime.system.Watchdog;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -27,10 +30,12 @@ import picocli.CommandLine.Command;
 @Command(name = "training-host", hidden = true, description = "Runs the nodes of 'train'.")
 final class TrainingHost implements Callable<Integer> {
   private final Map<Path, RunningNode> nodesByConfigFile = new HashMap<>();
+  private boolean hasWatchdog;
 
   @Override
   public Integer call() throws IOException {
     CompilerPriority.lowerOptimizerPriority();
+    AddressSpaceHolder.startHolder();
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       String[] words = line.split(" ", 2);
@@ -47,11 +52,17 @@ final class TrainingHost implements Callable<Integer> {
   }
 
   private void startNode(NodeRole role, Path configFile) {
-    Map<String, String> values = NodeConfigFiles.readValues(configFile);
-    values.compute(
-        NodeSettings.LOG_DIRS.key(), (_, path) -> configFile.resolveSibling(path).toString());
-    nodesByConfigFile.put(
-        configFile, RunningNode.start(role, ConfigReport.checkValues(role, values).getSettings()));
+    String key = NodeSettings.LOG_DIRS.key();
+    Path dataDirectory = configFile.resolveSibling(NodeConfigFiles.readValues(configFile).get(key));
+    ConfigReport report =
+        ConfigReport.checkStart(role, configFile, Map.of(key, dataDirectory.toString()));
+    RunningNode node = RunningNode.start(role, report.getSettings());
+    nodesByConfigFile.put(configFile, node);
+    if (!hasWatchdog && node.node() instanceof BrokerNode broker) {
+      hasWatchdog = true;
+      // It covers no socket, and writes its own cache once this process has exited.
+      new Watchdog().startProcess(broker.getLoop(), "-XX:AOTCacheOutput=watchdog-cache");
+    }
     ClassPreloader.preloadClasses(role);
   }
 }

@@ -54,12 +54,13 @@ final class TrainCommand implements Callable<Integer> {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(45);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  /** Small sizes make checkpoints and disk reads happen in a short run. */
+  /** Small sizes make checkpoints, metadata snapshots and disk reads happen in a short run. */
   private static final Map<String, String> OVERRIDES =
       Map.of(
           "log.checkpoint.interval.ms", "700",
           "log.cache.retention.ms", "100",
           "log.wal.file.bytes", "1048576",
+          "metadata.log.max.entries.between.snapshots", "20",
           "leader.failback.delay.ms", "0",
           "offsets.topic.num.partitions", "6");
 

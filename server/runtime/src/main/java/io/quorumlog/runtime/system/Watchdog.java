@@ -32,6 +32,9 @@ public final class Watchdog {
           "-Xms4m",
           "-XX:+UseSerialGC",
           "-XX:-UsePerfData",
+          // Without relocation, the watchdogs of a machine share the pages of their class archive.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:ArchiveRelocationMode=0",
           "--enable-native-access=ALL-UNNAMED");
 
   private final Map<Integer, ResetPermit> permitsByDescriptor = new ConcurrentHashMap<>();
@@ -40,15 +43,17 @@ public final class Watchdog {
   /**
    * Starts the process, which watches {@code loop} and ends with this one. Only sockets that are
    * opened later are covered. The node runs without it if the platform refuses.
+   *
+   * @param cacheOption a JVM option that names an AOT cache to read or write, or null
    */
-  public void startProcess(EventLoop loop) {
+  public void startProcess(EventLoop loop, @Nullable String cacheOption) {
     try {
       Path file = Files.createTempFile(Path.of("/dev/shm"), "watchdog-", null);
       try {
         // Allocates the pages. On a full file system, a store to an unallocated page raises SIGBUS.
         Files.write(file, new byte[WatchdogTable.SIZE_BYTES]);
         var newTable = new WatchdogTable(file);
-        Process process = spawnProcess(file);
+        Process process = spawnProcess(file, cacheOption);
         // Without Yama the call fails, and is not needed.
         var _ = Libc.callFunction("prctl", PR_SET_PTRACER, process.pid(), 0, 0, 0);
         table = newTable;
@@ -105,10 +110,13 @@ public final class Watchdog {
     }
   }
 
-  private static Process spawnProcess(Path tableFile) throws IOException {
+  private static Process spawnProcess(Path tableFile, @Nullable String cacheOption) throws IOException {
     var builder =
         new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     builder.command().addAll(JAVA_OPTIONS);
+    if (cacheOption != null) {
+      builder.command().add(cacheOption);
+    }
     builder
         .command()
         .addAll(
