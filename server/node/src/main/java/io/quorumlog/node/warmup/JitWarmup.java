@@ -7,12 +7,12 @@ import ch.qos.logback.core.spi.FilterReply;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.Setting;
-import io.quorumlog.runtime.LoopLoad;
 import io.quorumlog.runtime.system.SystemRuntime;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -23,7 +23,7 @@ import org.slf4j.Marker;
 
 /**
  * Runs a {@link WarmupScenario} once, when the machine has spare CPU time and the process has spare
- * memory.
+ * memory. The scenario is cancelled if load arrives, as it does soon after a cluster's start.
  *
  * <p>Its threads keep the normal priority. A thread that waits for a core delays every safepoint,
  * so one of low priority would pause the real node.
@@ -45,17 +45,18 @@ public final class JitWarmup {
 
   private static final int MIN_CORE_COUNT = 2;
 
-  /** A warm-up starts with this many idle cores, within the bounds of utilization below. */
-  private static final double IDLE_CORE_COUNT = 2.5;
+  /** A cancelled warm-up is repeated, and the code that it has compiled stays. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
 
-  private static final double SMALL_MACHINE_UTILIZATION = 0.25;
-  private static final double LARGE_MACHINE_UTILIZATION = 0.65;
   private static final long MIN_FREE_HEAP_BYTES = 256L << 20;
   private static final long MIN_FREE_FILE_BYTES = 48L << 20;
   private static final int MIN_FREE_DESCRIPTOR_COUNT = 2048;
 
   private final WarmupScenario scenario;
   private final SystemRuntime runtime;
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+  private MachineLoad lastSample = new MachineLoad(0, 0, 0);
+  private long lastSampleNanos;
 
   private JitWarmup(WarmupScenario scenario, SystemRuntime runtime) {
     this.scenario = scenario;
@@ -76,15 +77,12 @@ public final class JitWarmup {
   private void runWarmup(Duration delay) {
     try {
       Thread.sleep(delay);
-      long startNanos;
-      try (WarmupSlot slot = waitForSlot()) {
-        startNanos = System.nanoTime();
-        runWithoutLogging(slot.getDirectory());
+      for (int attempt = 1; !tryWarmup(); attempt++) {
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          throw new CancellationException(
+              "the machine became busy in each of %d attempts".formatted(attempt));
+        }
       }
-      runtime.countEvent("jit.warmup_completed");
-      LOG.info(
-          "Completed the JIT warm-up in {} ms",
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     } catch (IOException
         | InterruptedException
         | ExecutionException
@@ -95,24 +93,49 @@ public final class JitWarmup {
     }
   }
 
+  /** Returns false if the machine has become busy meanwhile. */
+  private boolean tryWarmup()
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    long startNanos;
+    try (WarmupSlot slot = waitForSlot()) {
+      startNanos = System.nanoTime();
+      runWithoutLogging(slot.getDirectory());
+    } catch (CancellationException _) {
+      LOG.info("Cancelled the JIT warm-up, because other processes need the machine's cores");
+      return false;
+    }
+    runtime.countEvent("jit.warmup_completed");
+    LOG.info(
+        "Completed the JIT warm-up in {} ms",
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    return true;
+  }
+
   private WarmupSlot waitForSlot() throws IOException, InterruptedException {
-    int coreCount = Runtime.getRuntime().availableProcessors();
     int slotCount = Math.max(1, coreCount / CORES_PER_SLOT);
-    double maxUtilization =
-        Math.clamp(
-            1 - IDLE_CORE_COUNT / coreCount, SMALL_MACHINE_UTILIZATION, LARGE_MACHINE_UTILIZATION);
+    measureLoad();
     while (true) {
-      LoopLoad sampleStart = SystemRuntime.sampleMachineLoad();
       TimeUnit.NANOSECONDS.sleep(Timing.POLL_INTERVAL_NANOS);
-      double utilization =
-          SystemRuntime.sampleMachineLoad().subtract(sampleStart).getMachineUtilization();
-      if (utilization <= maxUtilization && hasSpareResources()) {
+      if (measureLoad().admitsWarmup(coreCount) && hasSpareResources()) {
         WarmupSlot slot = WarmupSlot.tryAcquire(PARENT_DIRECTORY, slotCount);
         if (slot != null) {
           return slot;
         }
       }
     }
+  }
+
+  private boolean hasMachineBecomeBusy() {
+    return System.nanoTime() - lastSampleNanos >= Timing.POLL_INTERVAL_NANOS
+        && measureLoad().cancelsWarmup(coreCount);
+  }
+
+  /** Returns the load since the previous call. */
+  private MachineLoad measureLoad() {
+    MachineLoad previousSample = lastSample;
+    lastSample = MachineLoad.sampleLoad();
+    lastSampleNanos = System.nanoTime();
+    return lastSample.subtract(previousSample);
   }
 
   /** Returns whether a warm-up leaves the real node several times what it takes. */
@@ -131,7 +154,7 @@ public final class JitWarmup {
     var filter = new ThreadGroupFilter(Thread.currentThread().getThreadGroup());
     context.addTurboFilter(filter);
     try {
-      scenario.runFailovers(directory);
+      scenario.runFailovers(directory, this::hasMachineBecomeBusy);
     } finally {
       context.getTurboFilterList().remove(filter);
     }

@@ -23,9 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
@@ -69,6 +71,7 @@ final class ScratchCluster implements AutoCloseable {
 
   private final Path directory;
   private final int controllerCount;
+  private final BooleanSupplier isCancelled;
   private final String secret = ClusterSecret.generateText();
 
   /** The internal endpoints by node id, and then the brokers' client endpoints. */
@@ -78,7 +81,8 @@ final class ScratchCluster implements AutoCloseable {
   private final Queue<FileChannel> openedFiles = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Boolean> haltResult = new CompletableFuture<>();
 
-  ScratchCluster(Path directory, int controllerCount) throws IOException {
+  ScratchCluster(Path directory, int controllerCount, BooleanSupplier isCancelled) throws IOException {
+    this.isCancelled = isCancelled;
     this.directory = directory;
     this.controllerCount = controllerCount;
     endpoints = findFreeEndpoints(2 * BROKER_COUNT + controllerCount);
@@ -127,7 +131,7 @@ final class ScratchCluster implements AutoCloseable {
   void stopNode(int nodeId) throws InterruptedException, ExecutionException, TimeoutException {
     var stopped = new CompletableFuture<Boolean>();
     Objects.requireNonNull(nodesById.get(nodeId)).node().shutDown(() -> stopped.complete(true));
-    waitUntil("nodeId=%d has stopped".formatted(nodeId), stopped::isDone);
+    waitForResult("nodeId=%d has stopped".formatted(nodeId), stopped);
     crashNode(nodeId);
   }
 
@@ -159,6 +163,7 @@ final class ScratchCluster implements AutoCloseable {
 
   /**
    * @throws ExecutionException if a node has halted
+   * @throws CancellationException if {@link #isCancelled} has returned true
    */
   void waitUntil(String description, BooleanSupplier condition)
       throws InterruptedException, ExecutionException, TimeoutException {
@@ -167,12 +172,21 @@ final class ScratchCluster implements AutoCloseable {
       if (haltResult.isDone()) {
         haltResult.get();
       }
+      if (isCancelled.getAsBoolean()) {
+        throw new CancellationException("cancelled before: " + description);
+      }
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new TimeoutException(
             "expected within %d s: %s".formatted(TIMEOUT.toSeconds(), description));
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  void waitForResult(String description, Future<?> result)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    waitUntil(description, result::isDone);
+    result.get();
   }
 
   @Override

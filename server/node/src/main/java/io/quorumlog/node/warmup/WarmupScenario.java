@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -31,9 +31,10 @@ public enum WarmupScenario {
   /** The records that show that clients have followed a change. */
   private static final int RECORDS_PER_STEP = 100;
 
-  void runFailovers(Path directory)
+  /** Throws a {@link java.util.concurrent.CancellationException} once {@code isCancelled} is true. */
+  void runFailovers(Path directory, BooleanSupplier isCancelled)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    try (var cluster = new ScratchCluster(directory, this == CONTROLLER ? 3 : 1)) {
+    try (var cluster = new ScratchCluster(directory, this == CONTROLLER ? 3 : 1, isCancelled)) {
       cluster.startNodes();
       cluster.waitForImage(
           "all brokers are active",
@@ -41,7 +42,7 @@ public enum WarmupScenario {
               IntStream.range(0, ScratchCluster.BROKER_COUNT).allMatch(id -> isActive(image, id)));
       Admin admin = Admin.create(ScratchClients.createConfig(cluster.getBootstrapServers()));
       try {
-        createTopics(admin);
+        createTopics(cluster, admin);
         if (this == BROKER) {
           runBrokerFailovers(cluster, admin);
         } else {
@@ -53,17 +54,16 @@ public enum WarmupScenario {
     }
   }
 
-  private static void createTopics(Admin admin)
+  private static void createTopics(ScratchCluster cluster, Admin admin)
       throws InterruptedException, ExecutionException, TimeoutException {
-    admin
+    cluster.waitForResult("the topics exist", admin
         .createTopics(
             TOPICS.stream()
                 .map(
                     name ->
                         new NewTopic(name, PARTITION_COUNT, (short) ScratchCluster.BROKER_COUNT))
                 .toList())
-        .all()
-        .get(ScratchCluster.TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        .all());
   }
 
   private static void runBrokerFailovers(ScratchCluster cluster, Admin admin)
@@ -112,10 +112,9 @@ public enum WarmupScenario {
         "brokerId=%d is in every ISR".formatted(brokerId),
         image -> !hasPartition(image, partition -> !partition.isInSync(brokerId)));
     // The controller's own failback takes seconds, and waits while the broker is short of CPU time.
-    admin
+    cluster.waitForResult("the preferred leaders are elected", admin
         .electLeaders(ElectionType.PREFERRED, null)
-        .partitions()
-        .get(ScratchCluster.TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        .partitions());
   }
 
   private static void waitForRecords(ScratchCluster cluster, ScratchClients clients)
