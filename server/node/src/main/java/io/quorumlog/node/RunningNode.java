@@ -50,7 +50,9 @@ record RunningNode(Node node, SystemRuntime runtime) {
     var monitor = new NodeMonitor(node, runtime, settings);
     if (node instanceof BrokerNode broker && Boolean.getBoolean("quorumlog.watchdog")) {
       String cache = System.getProperty("quorumlog.watchdog.cache");
-      runtime.getWatchdog().startProcess(broker.getLoop(), cache == null ? null : "-XX:AOTCache=" + cache);
+      runtime
+          .getWatchdog()
+          .startProcess(broker.getLoop(), cache == null ? null : "-XX:AOTCache=" + cache);
     }
     runtime.startLoops();
     monitor.startServing();

@@ -27,7 +27,11 @@ record MachineLoad(long totalTime, long busyTime, long processTime) {
     return new MachineLoad(
         load.machineTime(),
         load.machineTime() - load.machineIdleTime(),
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).dividedBy(TIME_UNIT));
+        ProcessHandle.current()
+            .info()
+            .totalCpuDuration()
+            .orElse(Duration.ZERO)
+            .dividedBy(TIME_UNIT));
   }
 
   /** Returns the load from the sample {@code earlier} to this one. */

@@ -81,7 +81,8 @@ final class ScratchCluster implements AutoCloseable {
   private final Queue<FileChannel> openedFiles = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Boolean> haltResult = new CompletableFuture<>();
 
-  ScratchCluster(Path directory, int controllerCount, BooleanSupplier isCancelled) throws IOException {
+  ScratchCluster(Path directory, int controllerCount, BooleanSupplier isCancelled)
+      throws IOException {
     this.isCancelled = isCancelled;
     this.directory = directory;
     this.controllerCount = controllerCount;

@@ -31,7 +31,9 @@ public enum WarmupScenario {
   /** The records that show that clients have followed a change. */
   private static final int RECORDS_PER_STEP = 100;
 
-  /** Throws a {@link java.util.concurrent.CancellationException} once {@code isCancelled} is true. */
+  /**
+   * Throws a {@link java.util.concurrent.CancellationException} once {@code isCancelled} is true.
+   */
   void runFailovers(Path directory, BooleanSupplier isCancelled)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     try (var cluster = new ScratchCluster(directory, this == CONTROLLER ? 3 : 1, isCancelled)) {
@@ -56,14 +58,17 @@ public enum WarmupScenario {
 
   private static void createTopics(ScratchCluster cluster, Admin admin)
       throws InterruptedException, ExecutionException, TimeoutException {
-    cluster.waitForResult("the topics exist", admin
-        .createTopics(
-            TOPICS.stream()
-                .map(
-                    name ->
-                        new NewTopic(name, PARTITION_COUNT, (short) ScratchCluster.BROKER_COUNT))
-                .toList())
-        .all());
+    cluster.waitForResult(
+        "the topics exist",
+        admin
+            .createTopics(
+                TOPICS.stream()
+                    .map(
+                        name ->
+                            new NewTopic(
+                                name, PARTITION_COUNT, (short) ScratchCluster.BROKER_COUNT))
+                    .toList())
+            .all());
   }
 
   private static void runBrokerFailovers(ScratchCluster cluster, Admin admin)
@@ -112,9 +117,9 @@ public enum WarmupScenario {
         "brokerId=%d is in every ISR".formatted(brokerId),
         image -> !hasPartition(image, partition -> !partition.isInSync(brokerId)));
     // The controller's own failback takes seconds, and waits while the broker is short of CPU time.
-    cluster.waitForResult("the preferred leaders are elected", admin
-        .electLeaders(ElectionType.PREFERRED, null)
-        .partitions());
+    cluster.waitForResult(
+        "the preferred leaders are elected",
+        admin.electLeaders(ElectionType.PREFERRED, null).partitions());
   }
 
   private static void waitForRecords(ScratchCluster cluster, ScratchClients clients)

@@ -110,7 +110,8 @@ public final class Watchdog {
     }
   }
 
-  private static Process spawnProcess(Path tableFile, @Nullable String cacheOption) throws IOException {
+  private static Process spawnProcess(Path tableFile, @Nullable String cacheOption)
+      throws IOException {
     var builder =
         new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     builder.command().addAll(JAVA_OPTIONS);
