@@ -29,6 +29,7 @@ import io.quorumlog.coordinator.transaction.LeaderCall;
 import io.quorumlog.coordinator.transaction.LeaderCalls;
 import io.quorumlog.coordinator.transaction.LocalCallHandler;
 import io.quorumlog.coordinator.transaction.OrphanedTransactions;
+import io.quorumlog.coordinator.transaction.ParticipantChecks;
 import io.quorumlog.coordinator.transaction.PartitionVerifier;
 import io.quorumlog.coordinator.transaction.TransactionEnvironment;
 import io.quorumlog.coordinator.transaction.TransactionStatistics;
@@ -129,7 +130,7 @@ public final class GroupCoordinator {
             Duration.ofMinutes(settings.get(CoordinatorSettings.OFFSETS_RETENTION_MINUTES)),
             settings.get(CoordinatorSettings.RETENTION_CHECK_INTERVAL));
     router = new GroupRouter(environment, replicas, settings.get(NodeSettings.NODE_ID));
-    callHandler = new LocalCallHandler(router, replicas);
+    callHandler = new LocalCallHandler(router, replicas, new ParticipantChecks(router, replicas, metadata));
     orphans =
         new OrphanedTransactions(
             environment.transactions(),

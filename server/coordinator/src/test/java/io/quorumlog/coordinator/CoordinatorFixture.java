@@ -195,6 +195,16 @@ final class CoordinatorFixture {
     runForMillis(10);
   }
 
+  /** The brokers have no network, so a call to all unfenced ones needs this. */
+  void fenceFollowers() {
+    for (int brokerId : BROKER_IDS) {
+      if (brokerId != leaderId) {
+        applyMetadata(
+            new MetadataRecord.ChangeBroker(brokerId, BrokerRegistration.State.FENCED, 0, false));
+      }
+    }
+  }
+
   long openConnection() {
     return loop.getNanos() + 1;
   }

@@ -242,11 +242,17 @@ class TransactionTest {
     }
     electUncleanly();
     fixture.failOver();
+    fixture.fenceFollowers();
 
     assertThat(client.addGroup()).isEqualTo(Errors.PRODUCER_FENCED);
+    // In the original protocol, only a partition can show which transaction the producer means.
+    boolean commits = isOpen && usesVersion2;
     assertThat(client.endTransaction(true))
-        .isEqualTo(isOpen ? Errors.NONE : Errors.PRODUCER_FENCED);
-    assertThat(readStableOffset()).isEqualTo(isOpen ? 2 : 1);
+        .isEqualTo(commits ? Errors.NONE : Errors.PRODUCER_FENCED);
+    if (isOpen && !commits) {
+      assertThat(client.endTransaction(false)).isEqualTo(Errors.NONE);
+    }
+    assertThat(readStableOffset()).isEqualTo(commits ? 2 : 1);
     assertThat(client.addGroup()).isEqualTo(Errors.PRODUCER_FENCED);
     assertThat(client.initProducer()).isEqualTo(Errors.PRODUCER_FENCED);
   }
@@ -259,7 +265,6 @@ class TransactionTest {
   }
 
   @Test
-  @ExpectedToFail("the participants are not asked, and a refusal would lose Flink's records")
   void refusesCommitOfJavaThatMayBeForLostTransaction() {
     assertThat(commitAfterUncleanElection("apache-kafka-java")).isEqualTo(Errors.PRODUCER_FENCED);
   }

@@ -216,10 +216,7 @@ public interface PartitionLog extends ReadableLog {
   @Override
   @Nullable OpenTransaction findOpenTransaction(long producerId);
 
-  /**
-   * Returns the producer's last marker, if every replica is certain to remember it. An open
-   * transaction keeps the marker before it.
-   */
+  @Override
   @Nullable TransactionMarker findLastMarker(long producerId);
 
   /** Returns whether {@link #findLastMarker} may miss a marker, or may have done so before. */

@@ -1,5 +1,6 @@
 package io.quorumlog.storage;
 
+import io.quorumlog.common.TransactionMarker;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,14 @@ public interface ReadableLog {
   }
 
   default @Nullable OpenTransaction findOpenTransaction(long producerId) {
+    return null;
+  }
+
+  /**
+   * Returns the producer's last marker, if every replica is certain to remember it. An open
+   * transaction keeps the marker before it.
+   */
+  default @Nullable TransactionMarker findLastMarker(long producerId) {
     return null;
   }
 

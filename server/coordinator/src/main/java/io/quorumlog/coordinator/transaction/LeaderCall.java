@@ -38,6 +38,22 @@ public sealed interface LeaderCall {
   record FindTransaction(int partitionIndex, long producerId, Participants participants)
       implements LeaderCall {}
 
+  /** Asks whether a participant has the transaction, as {@link ParticipantChecks} describes. */
+  @WireTag(5)
+  @Since(FeatureLevels.TRANSACTION_RECOVERY)
+  record CheckPartition(PartitionId partitionId, TransactionKey key) implements LeaderCall {}
+
+  /** Like {@link CheckPartition}, for a group. */
+  @WireTag(6)
+  @Since(FeatureLevels.TRANSACTION_RECOVERY)
+  record CheckGroup(String groupId, TransactionKey key) implements LeaderCall {}
+
+  /** Asks a broker to confirm that it has the transaction only in {@code participants}. */
+  @WireTag(7)
+  @Since(FeatureLevels.TRANSACTION_RECOVERY)
+  record CheckBroker(int brokerId, TransactionKey key, Participants participants)
+      implements LeaderCall {}
+
   /** Returns whether the call is repeated until it succeeds, and has no transaction number. */
   default boolean isMarker() {
     return this instanceof MarkPartition || this instanceof MarkGroup;

@@ -110,6 +110,29 @@ public final class LeaderCalls {
     }
   }
 
+  /**
+   * Sends the {@code checks} of {@link ParticipantChecks}, of which there must be one. Reports NONE
+   * if all have succeeded, and otherwise the first error.
+   */
+  void runChecks(List<LeaderCall> checks, Consumer<Errors> callback) {
+    var missingCount = new AtomicInteger(checks.size());
+    Consumer<Verification> resultHandler =
+        result -> {
+          if (result.error() == Errors.NONE
+              ? missingCount.decrementAndGet() == 0
+              : missingCount.getAndSet(0) > 0) {
+            callback.accept(result.error());
+          }
+        };
+    slices.<LeaderCall>processItems(
+        checks,
+        check -> {
+          askCoordinator(check, resultHandler);
+          return CALL_UNITS;
+        },
+        () -> {});
+  }
+
   private void askCoordinator(LeaderCall call, Consumer<Verification> callback) {
     long deadlineNanos = loop.getNanos() + VERIFICATION_TIMEOUT_NANOS;
     new Delivery(call, () -> loop.getNanos() < deadlineNanos, callback).start();
@@ -141,14 +164,19 @@ public final class LeaderCalls {
         TopicImage topic = metadata.getImage().getTopic(TopicImage.OFFSETS_TOPIC_NAME);
         yield topic == null ? NO_LEADER : topic.getLeaderId(find.partitionIndex());
       }
-      case LeaderCall.MarkPartition(PartitionId partitionId, _, _) -> {
-        TopicImage topic = metadata.getImage().getTopic(partitionId.topicId());
-        // A coordinator has applied all metadata on which it or its predecessors added partitions.
-        yield topic == null || partitionId.partitionIndex() >= topic.getPartitionCount()
-            ? DELETED_PARTITION
-            : topic.getLeaderId(partitionId.partitionIndex());
-      }
+      case LeaderCall.MarkPartition mark -> findPartitionLeaderId(mark.partitionId());
+      case LeaderCall.CheckPartition check -> findPartitionLeaderId(check.partitionId());
+      case LeaderCall.CheckGroup check -> findCoordinatorId(check.groupId());
+      case LeaderCall.CheckBroker check -> check.brokerId();
     };
+  }
+
+  private int findPartitionLeaderId(PartitionId partitionId) {
+    TopicImage topic = metadata.getImage().getTopic(partitionId.topicId());
+    // A coordinator has applied all metadata on which it or its predecessors added partitions.
+    return topic == null || partitionId.partitionIndex() >= topic.getPartitionCount()
+        ? DELETED_PARTITION
+        : topic.getLeaderId(partitionId.partitionIndex());
   }
 
   private int findCoordinatorId(String key) {

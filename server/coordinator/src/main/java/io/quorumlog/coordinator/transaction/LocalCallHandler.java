@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Serves a call with this broker's coordinators and replicas. */
-public record LocalCallHandler(GroupRouter router, Replicas replicas)
+public record LocalCallHandler(GroupRouter router, Replicas replicas, ParticipantChecks checks)
     implements LeaderCall.Handler {
 
   @Override
@@ -50,6 +50,9 @@ public record LocalCallHandler(GroupRouter router, Replicas replicas)
               .findTransaction(find.producerId(), find.participants(), resultCallback);
         }
       }
+      case LeaderCall.CheckPartition check -> errorCallback.accept(checks.checkPartition(check));
+      case LeaderCall.CheckGroup check -> errorCallback.accept(checks.checkGroup(check));
+      case LeaderCall.CheckBroker check -> errorCallback.accept(checks.checkBroker(check));
       case LeaderCall.MarkPartition(
               PartitionId partitionId,
               TransactionMarker marker,

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An unclean election may have lost epochs and transaction numbers that participants know. So an
  * id's state from before it can only end its open transaction, and the next instance gets a new
- * producer id.
+ * producer id. That transaction commits only if it passes the {@link ParticipantChecks}.
  */
 public final class TransactionCoordinator {
   /** Tells the caller to close a connection that the client has replaced. */
@@ -214,14 +214,14 @@ public final class TransactionCoordinator {
     } else if (state.phase() == Phase.ONGOING) {
       if (!incrementsEpoch && active != null && connectionOpenNanos < active.connectionOpenNanos) {
         callback.accept(Result.ofError(SUPERSEDED_CONNECTION));
-      } else if (isCommit
-          && !incrementsEpoch
-          && !mayBePrecommitted
-          && predatesUncleanElection(state)) {
-        // The request may be for a later transaction of this epoch, whose records were lost.
-        request.answer(Result.ofError(Errors.PRODUCER_FENCED));
-      } else {
+      } else if (!isCommit || !predatesUncleanElection(state)) {
         request.prepareOutcome(state, isCommit, incrementsEpoch);
+      } else if (incrementsEpoch || (mayBePrecommitted && hasExistingPartition(state))) {
+        request.commitAfterChecks(state, incrementsEpoch);
+      } else {
+        // The request may be for a later transaction of this epoch. No check shows that if the
+        // participants have lost it too, as a group's offsets partition is likely to have.
+        request.answer(Result.ofError(Errors.PRODUCER_FENCED));
       }
     } else if (predatesUncleanElection(state)) {
       // The stored outcome may be that of an earlier transaction than the request's.
@@ -248,10 +248,21 @@ public final class TransactionCoordinator {
       StoredTransaction state = active.getState();
       long markedId =
           state.marker() == null ? state.producer().producerId() : state.marker().producerId();
-      if (state.isOpen()
-          && markedId == producerId
-          && participants.subtract(state.participants()).isEmpty()) {
+      if (!state.isOpen() || markedId != producerId) {
+        continue;
+      }
+      if (participants.subtract(state.participants()).isEmpty()) {
         callback.accept(Result.ofState(state));
+        return;
+      }
+      if (predatesUncleanElection(state)
+          && (state.phase() == Phase.ONGOING || active.hasPendingWrite())) {
+        // The caller's abort would remove the evidence that the log has lost a participant, so the
+        // stored transaction is aborted first. The caller repeats its call.
+        if (state.phase() == Phase.ONGOING && abortAndFence(state, null, _ -> {})) {
+          environment.runtime().countEvent("coordinator.transaction_fenced");
+        }
+        callback.accept(Result.ofError(Errors.CONCURRENT_TRANSACTIONS));
         return;
       }
     }
@@ -375,6 +386,12 @@ public final class TransactionCoordinator {
         || !(claimed.equals(tombstone.producer()) || claimed.equals(tombstone.previousProducer()));
   }
 
+  private boolean hasExistingPartition(StoredTransaction state) {
+    ClusterImage image = environment.metadata().getImage();
+    return state.participants().partitions().indexesByTopic().keySet().stream()
+        .anyMatch(topicId -> image.getTopic(topicId) != null);
+  }
+
   private boolean predatesUncleanElection(StoredTransaction state) {
     return predatesUncleanElection(state.uncleanLeaderEpoch());
   }
@@ -485,6 +502,42 @@ public final class TransactionCoordinator {
                 : new TransactionRecord.SetTransaction(next),
             next,
             reportAfterSuccess(Result.ofState(next)));
+      }
+    }
+
+    void commitAfterChecks(StoredTransaction state, boolean incrementsEpoch) {
+      var key =
+          new TransactionKey(
+              state.producer().producerId(),
+              state.producer().epoch(),
+              state.transactionNumber(),
+              /* sharesEpoch= */ !incrementsEpoch);
+      environment
+          .calls()
+          .runChecks(
+              ParticipantChecks.createCalls(
+                  key, state.participants(), environment.metadata().getImage()),
+              error -> {
+                if (host.isClosed()) {
+                  reportError(Errors.NOT_COORDINATOR);
+                } else if (!state.equals(findState(transactionalId))) {
+                  retry.run();
+                } else if (error == Errors.NONE) {
+                  prepareOutcome(state, /* isCommit= */ true, incrementsEpoch);
+                } else if (error == Errors.INVALID_TXN_STATE) {
+                  abortDivergedTransaction(state);
+                } else {
+                  reportError(Errors.COORDINATOR_NOT_AVAILABLE);
+                }
+              });
+    }
+
+    private void abortDivergedTransaction(StoredTransaction state) {
+      if (abortAndFence(state, null, _ -> {})) {
+        environment.runtime().countEvent("coordinator.transaction_fenced");
+        waitForChange();
+      } else {
+        reportError(Errors.COORDINATOR_NOT_AVAILABLE);
       }
     }
 

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every replica gives a {@code read_committed} consumer the same records, however it got them. */
 class TransactionReplicaTest {
@@ -305,6 +306,125 @@ class TransactionReplicaTest {
     assertThat(producer.readStableOffset()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transactionCommitsAfterElectionThatLostNothingOfItsCoordinator(boolean usesVersion2) {
+    Producer producer = createProducerOnBroker3(usesVersion2);
+    producer.writeValue("committed");
+    producer.sendOffset();
+    stopBroker3AfterCommit();
+    electBroker3ForOffsetsPartition("b");
+
+    producer.endTransaction(true);
+
+    assertThat(readCommittedValues()).containsExactly("first", "committed");
+    assertThat(producer.readStableOffset()).isEqualTo(1);
+  }
+
+  /** Flink's resumed producer has not negotiated the protocol version. */
+  @Test
+  void resumedProducerCommitsTransactionOfVersion2AfterElectionThatLostNothing() {
+    Producer producer = createProducerOnBroker3(/* usesVersion2= */ true);
+    producer.commitTransactionElsewhere();
+    producer.writeValue("committed");
+    stopBroker3AfterCommit();
+    electBroker3ForOffsetsPartition("b");
+
+    this.<ProducerIdentity>repeatUntilSuccess(
+        callback ->
+            new TransactionRequests(client, "b", /* usesVersion2= */ false)
+                .endTransaction(3, producer.identity, true, callback));
+
+    scenario.runForMillis(1000);
+    assertThat(readCommittedValues()).containsExactly("first", "committed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitOfTransactionThatItsCoordinatorHasLostIsFenced(boolean isFirstCommitted) {
+    Producer producer = createProducerOnBroker3(/* usesVersion2= */ false);
+    producer.writeValue("ended");
+    stopBroker3AfterCommit();
+    producer.endTransaction(isFirstCommitted);
+    producer.writeValue("unknown");
+    electBroker3ForOffsetsPartition("b");
+
+    assertThat(producer.sendCommit()).isEqualTo(Errors.PRODUCER_FENCED);
+
+    scenario.runForMillis(1000);
+    assertThat(readCommittedValues())
+        .isEqualTo(List.of("first", "ended").subList(0, isFirstCommitted ? 2 : 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitOfInstanceWhoseSuccessorItsCoordinatorHasLostIsFenced(boolean usesVersion2) {
+    Producer producer = createProducerOnBroker3(usesVersion2);
+    producer.writeValue("aborted");
+    stopBroker3AfterCommit();
+    var successor = new Producer("b", usesVersion2);
+    assertThat(successor.identity.epoch()).isGreaterThan(producer.identity.epoch());
+    electBroker3ForOffsetsPartition("b");
+
+    assertThat(producer.sendCommit()).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
+  void repeatedCommitOfVersion2SucceedsAfterItsCoordinatorHasLostTheOutcome() {
+    Producer producer = createProducerOnBroker3(/* usesVersion2= */ true);
+    producer.writeValue("committed");
+    stopBroker3AfterCommit();
+    assertThat(producer.sendCommit()).isEqualTo(Errors.NONE);
+    electBroker3ForOffsetsPartition("b");
+
+    assertThat(producer.sendCommit()).isEqualTo(Errors.NONE);
+
+    assertThat(readCommittedValues()).containsExactly("first", "committed");
+  }
+
+  /** The lost participant asks the coordinators after the commit, or before it if that is late. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, false",
+    "false, false, true",
+    "false, true, false",
+    "true, false, false",
+    "true, true, false",
+    "true, true, true"
+  })
+  void transactionWhoseParticipantItsCoordinatorHasLostDoesNotCommitInPart(
+      boolean usesVersion2, boolean losesPartition, boolean isCommitLate) {
+    Producer producer = createProducerOnBroker3(usesVersion2);
+    List<Runnable> steps = List.of(() -> producer.writeValue("aborted"), producer::sendOffset);
+    steps.get(losesPartition ? 1 : 0).run();
+    stopBroker3AfterCommit();
+    steps.get(losesPartition ? 0 : 1).run();
+    loseBrokers1And2();
+    startOffsetsPartitionMove("b", List.of(3, 4));
+    scenario.runForMillis(isCommitLate ? 10_000 : 0);
+
+    assertThat(producer.sendCommit()).isEqualTo(Errors.PRODUCER_FENCED);
+
+    scenario.runForMillis(10_000);
+    assertThat(readCommittedValues()).containsExactly("first");
+    assertThat(producer.readStableOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  @ExpectedToFail("no surviving replica differs from one after an election that has lost nothing")
+  void commitOfTransactionThatItsCoordinatorAndAllItsPartitionsHaveLostIsFenced() {
+    Producer producer = createProducerOnBroker3(/* usesVersion2= */ false);
+    changeTopic("min.insync.replicas", "1");
+    moveReplicas(1, 2, 3);
+    producer.writeValue("aborted");
+    stopBroker3AfterCommit();
+    producer.endTransaction(false);
+    producer.writeValue("lost");
+    electBroker3ForOffsetsPartition("b");
+
+    assertThat(producer.sendCommit()).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
   @Test
   void forcedAbortIsRefusedWhileACoordinatorHasTheTransactionOrIsUnavailable() {
     var producer = new Producer("a");
@@ -334,16 +454,39 @@ class TransactionReplicaTest {
     assertThat(readCommittedValues()).isEmpty();
   }
 
+  /**
+   * Returns a producer that has committed one record. Its coordinator has replicas on brokers 1 to
+   * 3, and its participants on brokers 4 and 5.
+   */
+  private Producer createProducerOnBroker3(boolean usesVersion2) {
+    moveReplicas(4, 5);
+    var producer = new Producer("b", usesVersion2);
+    moveOffsetsPartition("b", List.of(1, 2, 3));
+    moveOffsetsPartition("group", List.of(4, 5));
+    producer.writeValue("first");
+    producer.endTransaction(true);
+    return producer;
+  }
+
+  private void stopBroker3AfterCommit() {
+    scenario.runForMillis(1000);
+    scenario.crashAndFence(3);
+  }
+
   /** Broker 3 must be stopped. Brokers 1 and 2 lose their replicas. */
   private void electBroker3ForOffsetsPartition(String key) {
+    loseBrokers1And2();
+    moveOffsetsPartition(key, List.of(3, 4));
+    assertThat(scenario.cluster.getCoordinatorId(key)).isEqualTo(3);
+  }
+
+  private void loseBrokers1And2() {
     scenario.runForMillis(5000);
     List.of(1, 2).forEach(scenario::crashAndFence);
     scenario.startBrokers(3);
     scenario.runForMillis(5000);
     List.of(1, 2).forEach(new RecoveryScenario(scenario)::confirmStoppedAndUnregister);
     scenario.electUncleanLeaders();
-    moveOffsetsPartition(key, List.of(3, 4));
-    assertThat(scenario.cluster.getCoordinatorId(key)).isEqualTo(3);
   }
 
   /** Elects broker 3, which has an aborted transaction's offset but not its marker. */
@@ -370,11 +513,15 @@ class TransactionReplicaTest {
   }
 
   private void moveOffsetsPartition(String key, List<Integer> brokerIds) {
+    startOffsetsPartitionMove(key, brokerIds);
+    scenario.runForMillis(3000);
+  }
+
+  private void startOffsetsPartitionMove(String key, List<Integer> brokerIds) {
     this.<AlterPartitionReassignmentsResponseData>repeatUntilSuccess(
         callback ->
             new AdminRequests(client, 4)
                 .reassignPartition(getOffsetsPartition(key), brokerIds, callback));
-    scenario.runForMillis(3000);
   }
 
   private void commitLostTransaction(Producer producer) {
@@ -599,6 +746,20 @@ class TransactionReplicaTest {
               scenario.getLog(scenario.getState().leaderId()) instanceof PartitionLog log
                   && log.findOpenTransaction(producerId) == null
                   && log.getHighWatermark() == log.getEndOffset());
+    }
+
+    /** Repeats a commit request until its result is final, and keeps the producer's identity. */
+    Errors sendCommit() {
+      for (int attempt = 0; attempt < 100; attempt++) {
+        Outcome<ProducerIdentity> outcome =
+            scenario.callClient(
+                callback -> requests.endTransaction(getCoordinatorId(), identity, true, callback));
+        if (outcome.isSuccess() || outcome.error() == Errors.PRODUCER_FENCED) {
+          return outcome.error();
+        }
+        scenario.runForMillis(20);
+      }
+      throw new AssertionError("the commit has no final result");
     }
 
     Errors forceAbort() {
