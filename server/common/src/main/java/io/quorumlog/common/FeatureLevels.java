@@ -117,6 +117,9 @@ public final class FeatureLevels {
    */
   public static final int TRANSACTION_RECOVERY = 9;
 
+  /** The lowest level whose offsets log has the partitions that a group's members have lost. */
+  public static final int REPLICATES_MEMBER_POSITIONS = 9;
+
   /** The lowest level at which no leader relies on a replica to remember 64 producers' markers. */
   public static final int FEW_RECENT_MARKERS = 9;
 

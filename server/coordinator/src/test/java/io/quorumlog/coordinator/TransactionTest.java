@@ -187,23 +187,56 @@ class TransactionTest {
   }
 
   @Test
-  void acceptsCommittedOffsetOfPartitionThatLibrdkafkaHasRegained() {
-    assertThat(sendOffsetAs(regainPartitions("librdkafka", 5))).isEqualTo(Errors.NONE);
+  void acceptsRepeatedOffsetOfPartitionThatLibrdkafkaHasRegainedAndAdvanced() {
+    ConsumerClient member = regainPartitions("librdkafka", 3);
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.NONE);
+    assertThat(client.endTransaction(true)).isEqualTo(Errors.NONE);
+    assertThat(readStableOffset()).isEqualTo(5);
+
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.NONE);
   }
 
-  @Test
-  @ExpectedToFail("a member's lost partitions are not replicated")
-  void refusesOutdatedPositionAfterFailover() {
-    ConsumerClient member = regainPartitions("apache-kafka-java", 5);
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void refusesOutdatedPositionAfterFailover(boolean fetchesAfterLoss, boolean readsCheckpoint) {
+    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST));
+    ConsumerClient member = regainPartitions("apache-kafka-java", 3);
+    if (fetchesAfterLoss) {
+      member.fetchPositions();
+    }
+    if (readsCheckpoint) {
+      long endOffset = fixture.getReplica(1).getLog().getEndOffset();
+      var other = new GroupClient(fixture, "other");
+      IntStream.range(0, 200).forEach(offset -> other.commitOffset(1, offset));
+      assertThat(fixture.getReplica(1).getLog().getStartOffset()).isGreaterThan(endOffset);
+      fixture.restartBroker(fixture.getFollowerId());
+    }
+    fixture.runForMillis(100);
     fixture.failOver();
 
-    assertThat(sendOffsetAs(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(sendOffsetAs(member))
+        .isEqualTo(fetchesAfterLoss ? Errors.NONE : Errors.ILLEGAL_GENERATION);
+    fixture.runForMillis(100);
+    fixture.failOver();
+    assertThat(sendOffsetAs(member))
+        .as("a retry after a lost response")
+        .isEqualTo(fetchesAfterLoss ? Errors.NONE : Errors.ILLEGAL_GENERATION);
+    assertThat(client.endTransaction(false)).isEqualTo(Errors.NONE);
+    fixture.failOver();
+    assertThat(sendOffsetAs(member)).as("the next transaction").isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 7})
+  void refusesOutdatedPositionOfLibrdkafka(long interimOffset) {
+    assertThat(sendOffsetAs(regainPartitions("librdkafka", interimOffset)))
+        .isEqualTo(Errors.ILLEGAL_GENERATION);
   }
 
   @Test
   @ExpectedToFail("no request of librdkafka shows that its application has the new position")
-  void refusesOutdatedPositionOfLibrdkafka() {
-    assertThat(sendOffsetAs(regainPartitions("librdkafka", 7)))
+  void refusesOutdatedPositionOfLibrdkafkaAboveTheCommittedOffset() {
+    assertThat(sendOffsetAs(regainPartitions("librdkafka", 3)))
         .isEqualTo(Errors.ILLEGAL_GENERATION);
   }
 

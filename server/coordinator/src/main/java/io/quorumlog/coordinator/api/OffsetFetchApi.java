@@ -148,7 +148,10 @@ public final class OffsetFetchApi {
   }
 
   private void recordMemberFetch(OffsetFetchRequestGroup request, RequestContext context) {
-    if (request.memberId() == null || request.memberId().isEmpty() || request.topics() == null) {
+    if (request.memberId() == null
+        || request.memberId().isEmpty()
+        || request.topics() == null
+        || !context.getClientBehavior().namesMemberInOffsetFetch()) {
       return;
     }
     CoordinatorShard shard = router.findShard(request.groupId());

@@ -8,13 +8,13 @@ import io.quorumlog.coordinator.classic.MemberIds;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupSummary;
-import io.quorumlog.coordinator.group.MemberPositions;
 import io.quorumlog.coordinator.group.MemberSessions;
 import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.state.MixedMembership;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.TopicOffsets;
@@ -44,6 +44,7 @@ public final class ConsumerGroup extends Group {
   private final ConsumerRoster roster;
   private final MemberSessions sessions = new MemberSessions(this);
   private final TargetAssignment target;
+  private final PositionChanges positions;
   private final MemberLifecycle lifecycle;
 
   private ConsumerGroup(
@@ -51,8 +52,9 @@ public final class ConsumerGroup extends Group {
     super(groupId, host);
     roster = new ConsumerRoster(membership);
     target = new TargetAssignment(this, host, assignments, roster, membership.generation());
+    positions = new PositionChanges(groupId, host);
     lifecycle =
-        new MemberLifecycle(groupId, host, roster, target, sessions, this::scheduleDeadline);
+        new MemberLifecycle(groupId, host, roster, target, sessions, positions, this::scheduleDeadline);
   }
 
   /** Continues a group from its committed state. The time to give up partitions starts anew. */
@@ -83,10 +85,6 @@ public final class ConsumerGroup extends Group {
       RequestContext context,
       Consumer<ConsumerGroupHeartbeatResponseData> callback) {
     ConsumerGroupHeartbeatResponseData response = lifecycle.applyHeartbeat(request, owned, context);
-    if (!context.getClientBehavior().namesMemberInOffsetFetch()) {
-      // No request would show that this member has a current position again.
-      host.getMemberPositions().removeMember(groupId, request.memberId());
-    }
     commitChanges(
         error ->
             callback.accept(error == Errors.NONE ? response : createError(error, error.message())));
@@ -185,7 +183,7 @@ public final class ConsumerGroup extends Group {
    */
   @Override
   public Errors validateTransactionalCommit(
-      String memberId, @Nullable String instanceId, int memberEpoch, List<TopicOffsets> offsets) {
+      String memberId, @Nullable String instanceId, int memberEpoch, List<TopicOffsets> offsets, int transactionNumber) {
     Errors error = validateCommit(memberId, instanceId, memberEpoch, offsets);
     if (error != Errors.NONE || roster.isClassic(memberId)) {
       return error;
@@ -197,7 +195,9 @@ public final class ConsumerGroup extends Group {
             .progress()
             .collectHeldPartitions()
             .subtract(lifecycle.getUnreportedPartitions(member).subtract(history.fetched()));
-    var outdated = new PartitionSet.Builder();
+    var regained = new PartitionSet.Builder();
+    // A request is repeated if its refusal was lost.
+    boolean isOutdated = Objects.equals(history.refusedNumber(), transactionNumber);
     for (TopicOffsets topic : offsets) {
       if (SubscribedTopics.maySubscribeTo(member, host.getImage().getTopic(topic.topicId()))) {
         for (int rowIndex = 0; rowIndex < topic.partitionIndexes().length; rowIndex++) {
@@ -205,31 +205,36 @@ public final class ConsumerGroup extends Group {
           if (!adopted.contains(partition)) {
             return Errors.STALE_MEMBER_EPOCH;
           }
-          // A member without a known fetch may seek by itself, so only lack of progress counts.
-          if (history.lost().contains(partition)
-              && (history.hasFetched()
-                  || topic.offsets()[rowIndex]
-                      <= host.getCommittedOffset(groupId, partition).offset())) {
-            outdated.addPartition(partition.topicId(), partition.partitionIndex());
+          if (!history.lost().contains(partition)) {
+            continue;
+          }
+          regained.addPartition(partition.topicId(), partition.partitionIndex());
+          // A member without a known fetch may seek by itself, or omit its id from OffsetFetch as
+          // librdkafka does, so only lack of progress counts.
+          if (history.hasFetched()
+              || topic.offsets()[rowIndex] <= host.getCommittedOffset(groupId, partition).offset()) {
+            isOutdated = true;
           }
         }
       }
     }
-    PartitionSet refused = outdated.build();
-    if (refused.isEmpty()) {
-      return Errors.NONE;
+    PartitionSet checked = regained.build();
+    if (!checked.isEmpty() || history.refusedNumber() != null) {
+      positions.applyChange(new MemberPositions.Change(memberId, MemberPositions.Event.CHECKED, checked, isOutdated ? transactionNumber : null));
+      positions.writeChanges();
     }
-    host.getMemberPositions().recordRefusal(groupId, memberId, refused);
-    return Errors.STALE_MEMBER_EPOCH;
+    return isOutdated ? Errors.STALE_MEMBER_EPOCH : Errors.NONE;
   }
 
   /** Notes that an OffsetFetch request with {@code memberId} asks for {@code partitions}. */
   public void recordOffsetFetch(String memberId, PartitionSet partitions) {
     Member member = roster.getMember(memberId);
     if (member != null) {
-      host.getMemberPositions()
-          .recordFetch(
-              groupId, memberId, member.progress().collectHeldPartitions().intersect(partitions));
+      positions.applyChange(new MemberPositions.Change(
+          memberId,
+          MemberPositions.Event.FETCHED,
+          member.progress().collectHeldPartitions().intersect(partitions)));
+      positions.writeChanges();
     }
   }
 
@@ -303,6 +308,8 @@ public final class ConsumerGroup extends Group {
 
   /** Writes the roster's changes, and reports once they and all earlier ones are committed. */
   void commitChanges(Consumer<Errors> callback) {
+    // A loss precedes its membership record, so that no coordinator has only the latter.
+    positions.writeChanges();
     GroupRecord record = roster.takeChanges(groupId, target.getGroupEpoch());
     Runnable memoryRelease = target.reserveMemory();
     if (record == null) {

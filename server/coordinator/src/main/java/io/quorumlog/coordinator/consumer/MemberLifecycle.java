@@ -15,6 +15,7 @@ import io.quorumlog.coordinator.state.ConsumerMembership.Member;
 import io.quorumlog.coordinator.state.ConsumerMembership.Profile;
 import io.quorumlog.coordinator.state.ConsumerMembership.Progress;
 import io.quorumlog.coordinator.state.HeapSizes;
+import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.protocol.RequestContext;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ final class MemberLifecycle {
   private final ConsumerRoster roster;
   private final TargetAssignment target;
   private final MemberSessions sessions;
+  private final PositionChanges positions;
   private final LongConsumer deadlineScheduler;
   private final AssignmentHolds holds;
   private final Map<String, Long> revocationDeadlinesNanos = new HashMap<>();
@@ -61,12 +63,14 @@ final class MemberLifecycle {
       ConsumerRoster roster,
       TargetAssignment target,
       MemberSessions sessions,
+      PositionChanges positions,
       LongConsumer deadlineScheduler) {
     this.groupId = groupId;
     this.host = host;
     this.roster = roster;
     this.target = target;
     this.sessions = sessions;
+    this.positions = positions;
     this.deadlineScheduler = deadlineScheduler;
     holds = new AssignmentHolds(host.getLimits().consumerAssignmentHold());
     unreported = new UnreportedPartitions(host);
@@ -268,7 +272,7 @@ final class MemberLifecycle {
       holds.removeHold(member.memberId());
     }
     // A consumer that has left joins again only in a poll.
-    host.getMemberPositions().removeMember(groupId, member.memberId());
+    positions.applyChange(new MemberPositions.Change(member.memberId(), MemberPositions.Event.LEFT, PartitionSet.EMPTY));
     return new ConsumerGroupHeartbeatResponseData()
         .setMemberId(member.memberId())
         .setMemberEpoch(requestEpoch);
@@ -326,11 +330,10 @@ final class MemberLifecycle {
 
   private void recordLostPartitions(Member previous, Progress next) {
     if (!next.equals(previous.progress()) && !roster.isClassic(previous.memberId())) {
-      host.getMemberPositions()
-          .recordLoss(
-              groupId,
+      positions.applyChange(new MemberPositions.Change(
               previous.memberId(),
-              previous.progress().collectHeldPartitions().subtract(next.collectHeldPartitions()));
+              MemberPositions.Event.LOST,
+              previous.progress().collectHeldPartitions().subtract(next.collectHeldPartitions())));
     }
   }
 

@@ -4,6 +4,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.ClassicMembership;
 import io.quorumlog.coordinator.state.CommittedOffset;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.runtime.EventLoop;

@@ -94,6 +94,7 @@ public final class UndecidedRecords {
           GroupRecord.EndTransaction _,
           GroupRecord.AgeOffsets _,
           GroupRecord.ResetAges _,
+          GroupRecord.ChangePositions _,
           GroupRecord.SetSilences _ ->
           true;
       default -> false;
@@ -110,6 +111,7 @@ public final class UndecidedRecords {
           GroupRecord.RemoveClassicMembers _,
           GroupRecord.ChangeConsumerMembers _,
           GroupRecord.ChangeMixedMembers _,
+          GroupRecord.ChangePositions _,
           GroupRecord.SetSilences _,
           GroupRecord.ResetAges _ ->
           false;

@@ -8,7 +8,6 @@ import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.group.GroupLimits;
 import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.group.GroupSummary;
-import io.quorumlog.coordinator.group.MemberPositions;
 import io.quorumlog.coordinator.log.OffsetsLogReader;
 import io.quorumlog.coordinator.log.OffsetsLogTrimmer;
 import io.quorumlog.coordinator.log.OffsetsLogWriter;
@@ -18,6 +17,7 @@ import io.quorumlog.coordinator.state.ConsumerMembership;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.HeapSizes;
+import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.state.Membership;
 import io.quorumlog.coordinator.state.MixedMembership;
 import io.quorumlog.coordinator.state.PartitionSet;
@@ -61,7 +61,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
   private final TransactionCoordinator transactions;
   private final TransactionalCommits transactionalCommits;
   private final Consumer<Errors> failureHandler;
-  private final MemberPositions memberPositions = new MemberPositions();
+  private final MemberPositions memberPositions;
 
   /** The groups that have members or uncommitted changes. All others are only in {@link #store}. */
   private final Map<String, Group> groupsById = new LinkedHashMap<>();
@@ -82,6 +82,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
     this.replica = replica;
     this.reader = reader;
     this.store = store;
+    memberPositions = store.getMemberPositions().copyForLeader();
     this.failureHandler = failureHandler;
     leaderEpoch = replica.getLeaderEpoch();
     this.commitOrder = commitOrder;

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.state;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.common.wire.Since;
@@ -121,4 +122,10 @@ public sealed interface GroupRecord extends OffsetsLogRecord {
   @WireTag(24)
   @Since(6)
   record EndTransaction(String groupId, TransactionMarker marker) implements GroupRecord {}
+
+  /** Changes the {@link MemberPositions}, whether or not the group exists. */
+  @WireTag(25)
+  @Since(FeatureLevels.REPLICATES_MEMBER_POSITIONS)
+  record ChangePositions(String groupId, List<MemberPositions.Change> changes)
+      implements GroupRecord {}
 }

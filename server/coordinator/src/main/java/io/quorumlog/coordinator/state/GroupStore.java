@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.state;
 
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
@@ -18,6 +19,7 @@ public final class GroupStore {
 
   private final Map<String, StoredGroup> groupsById = new LinkedHashMap<>();
   private final TransactionStore transactions = new TransactionStore();
+  private final MemberPositions memberPositions = new MemberPositions();
   private long heapBytes;
 
   /** The versions of the checkpoint format. */
@@ -33,7 +35,8 @@ public final class GroupStore {
     /** Adds the retention periods that commits have requested. */
     @WireTag(3)
     record Version3(
-        List<StoredGroup.SnapshotV3> groups, @Since(6) TransactionStore.Snapshot transactions)
+        List<StoredGroup.SnapshotV3> groups, @Since(6) TransactionStore.Snapshot transactions,
+        @Since(value = FeatureLevels.REPLICATES_MEMBER_POSITIONS, ignorable = true) List<MemberPositions.Entry> memberPositions)
         implements Checkpoint {}
   }
 
@@ -54,6 +57,7 @@ public final class GroupStore {
                 snapshot ->
                     store.groupsById.put(snapshot.state().groupId(), new StoredGroup(snapshot)));
         store.transactions.restoreSnapshot(checkpoint.transactions());
+        checkpoint.memberPositions().forEach(store.memberPositions::restoreEntry);
       }
     }
     store.heapBytes = store.getGroups().stream().mapToLong(StoredGroup::estimateHeapBytes).sum();
@@ -65,7 +69,8 @@ public final class GroupStore {
     var checkpoint =
         new Checkpoint.Version3(
             groupsById.values().stream().map(StoredGroup::createSnapshot).toList(),
-            transactions.createSnapshot());
+            transactions.createSnapshot(),
+            memberPositions.listEntries());
     return () -> CHECKPOINT_CODEC.encodeStored(checkpoint, clusterLevel);
   }
 
@@ -86,6 +91,10 @@ public final class GroupStore {
 
   public TransactionStore getTransactions() {
     return transactions;
+  }
+
+  public MemberPositions getMemberPositions() {
+    return memberPositions;
   }
 
   public @Nullable StoredGroup getGroup(String groupId) {
@@ -112,6 +121,9 @@ public final class GroupStore {
   }
 
   private void changeGroup(GroupRecord record, long logOffset) {
+    if (record instanceof GroupRecord.ChangePositions positions) {
+      positions.changes().forEach(change -> memberPositions.applyChange(record.groupId(), change));
+    }
     StoredGroup group =
         groupsById.computeIfAbsent(
             record.groupId(), groupId -> createsGroup(record) ? new StoredGroup(groupId) : null);
@@ -148,6 +160,7 @@ public final class GroupStore {
           group.removeOffsets(PartitionSet.collectPartitions(deletion.partitions().stream()));
       case GroupRecord.DeleteOffsetsV2 deletion -> group.removeOffsets(deletion.partitions());
       case GroupRecord.DeleteTopics deletion -> deletion.topicIds().forEach(group::removeTopic);
+      case GroupRecord.ChangePositions _ -> {}
       case GroupRecord.DeleteGroup _ -> groupsById.remove(record.groupId());
       case GroupRecord.AgeOffsets aging -> {
         group.ageOffsets(aging);

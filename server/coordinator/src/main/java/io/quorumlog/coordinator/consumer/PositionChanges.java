@@ -1,0 +1,37 @@
+package io.quorumlog.coordinator.consumer;
+
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.coordinator.group.GroupHost;
+import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.MemberPositions;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies one group's changes to the leader's {@link MemberPositions}, and replicates them. */
+final class PositionChanges {
+  private final String groupId;
+  private final GroupHost host;
+  private final List<MemberPositions.Change> unwrittenChanges = new ArrayList<>(0);
+
+  PositionChanges(String groupId, GroupHost host) {
+    this.groupId = groupId;
+    this.host = host;
+  }
+
+  /** The caller's task must call {@link #writeChanges}. */
+  void applyChange(MemberPositions.Change change) {
+    if (host.getMemberPositions().applyChange(groupId, change)
+        && host.getImage().getFeatures().level() >= FeatureLevels.REPLICATES_MEMBER_POSITIONS) {
+      unwrittenChanges.add(change);
+    }
+  }
+
+  /** Writes one record, however many members have changed. Nothing waits for it. */
+  void writeChanges() {
+    if (!unwrittenChanges.isEmpty()) {
+      host.writeRecord(
+          new GroupRecord.ChangePositions(groupId, List.copyOf(unwrittenChanges)), _ -> {});
+      unwrittenChanges.clear();
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.quorumlog.coordinator.state;
+
+import io.quorumlog.common.wire.WireTag;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks for which partitions a member of a consumer-protocol group may have an outdated position.
+ *
+ * <p>A consumer's background thread can lose, regain and report a partition while its application
+ * processes one batch of records. The Java client fetches the committed offset only for the
+ * application's thread, so an OffsetFetch shows that the application has the new position.
+ *
+ * <p>An entry outlives its member's session, and its group, because the member joins again with the
+ * same id. Each replica has the committed entries, and the leader a copy that runs ahead of them.
+ */
+public final class MemberPositions {
+  private static final long MAX_REPLICA_HEAP_BYTES = 256 << 10;
+  private static final long MAX_LEADER_HEAP_BYTES = 1 << 20;
+  private static final int ENTRY_BYTES = 256;
+  private static final int TOPIC_BYTES = 96;
+
+  /** Least recently changed first. */
+  private final SequencedMap<Key, History> historiesByKey = new LinkedHashMap<>();
+
+  private final long maxHeapBytes;
+  private long heapBytes;
+
+  record Key(String groupId, String memberId) {}
+
+  /** One member's part of a checkpoint. */
+  record Entry(Key key, History history) {}
+
+  /**
+   * What is known of one member.
+   *
+   * @param fetched the partitions whose offset it has fetched since it last gained them
+   * @param lost the partitions that it has lost, and whose offset it has not fetched or sent since
+   * @param hasFetched whether it has sent any OffsetFetch with its id
+   * @param refusedNumber that of the transaction whose offsets the last check has refused, if any
+   */
+  public record History(
+      PartitionSet fetched, PartitionSet lost, boolean hasFetched, @Nullable Integer refusedNumber) {
+    private static final History EMPTY =
+        new History(PartitionSet.EMPTY, PartitionSet.EMPTY, false, null);
+  }
+
+  /**
+   * What has happened to some partitions of a member.
+   *
+   * @param refusedNumber with {@link Event#CHECKED}, the next {@link History#refusedNumber}
+   */
+  public record Change(
+      String memberId, Event event, PartitionSet partitions, @Nullable Integer refusedNumber) {
+    public Change(String memberId, Event event, PartitionSet partitions) {
+      this(memberId, event, partitions, null);
+    }
+  }
+
+  /** The kinds of {@link Change}. */
+  public enum Event {
+    /** The member holds the partitions, and has asked for their offsets. */
+    @WireTag(0)
+    FETCHED,
+    @WireTag(1)
+    LOST,
+    /**
+     * The member's first transactional offsets since their loss were accepted or refused. An
+     * application that sets its own positions sends no OffsetFetch, and must still commit again.
+     */
+    @WireTag(2)
+    CHECKED,
+    /** The member has left its group, which ends its history. */
+    @WireTag(3)
+    LEFT
+  }
+
+  MemberPositions() {
+    this(MAX_REPLICA_HEAP_BYTES);
+  }
+
+  private MemberPositions(long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
+  }
+
+  public MemberPositions copyForLeader() {
+    var copy = new MemberPositions(MAX_LEADER_HEAP_BYTES);
+    historiesByKey.forEach(copy::putHistory);
+    return copy;
+  }
+
+  public History getHistory(String groupId, String memberId) {
+    return historiesByKey.getOrDefault(new Key(groupId, memberId), History.EMPTY);
+  }
+
+  /** Returns whether {@code change} has had an effect. */
+  public boolean applyChange(String groupId, Change change) {
+    History history = getHistory(groupId, change.memberId());
+    PartitionSet partitions = change.partitions();
+    History next =
+        switch (change.event()) {
+          case FETCHED ->
+              new History(
+                  history.fetched().union(partitions), history.lost().subtract(partitions), true, history.refusedNumber());
+          case LOST ->
+              new History(
+                  history.fetched().subtract(partitions),
+                  history.lost().union(partitions),
+                  history.hasFetched(), history.refusedNumber());
+          case CHECKED ->
+              new History(
+                  history.fetched(), history.lost().subtract(partitions), history.hasFetched(), change.refusedNumber());
+          case LEFT -> History.EMPTY;
+        };
+    if (next.equals(history)) {
+      return false;
+    }
+    putHistory(new Key(groupId, change.memberId()), next);
+    return true;
+  }
+
+  List<Entry> listEntries() {
+    return historiesByKey.entrySet().stream()
+        .map(entry -> new Entry(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  void restoreEntry(Entry entry) {
+    putHistory(entry.key(), entry.history());
+  }
+
+  private void putHistory(Key key, History history) {
+    removeHistory(key);
+    if (history.equals(History.EMPTY)) {
+      return;
+    }
+    historiesByKey.put(key, history);
+    heapBytes += estimateBytes(key, history);
+    while (heapBytes > maxHeapBytes) {
+      removeHistory(historiesByKey.firstEntry().getKey());
+    }
+  }
+
+  private void removeHistory(Key key) {
+    History history = historiesByKey.remove(key);
+    heapBytes -= history == null ? 0 : estimateBytes(key, history);
+  }
+
+  private static long estimateBytes(Key key, History history) {
+    return ENTRY_BYTES
+        + key.groupId().length()
+        + key.memberId().length()
+        + estimateBytes(history.fetched())
+        + estimateBytes(history.lost());
+  }
+
+  private static long estimateBytes(PartitionSet partitions) {
+    return (long) TOPIC_BYTES * partitions.indexesByTopic().size()
+        + (long) Integer.BYTES * partitions.countPartitions();
+  }
+}
