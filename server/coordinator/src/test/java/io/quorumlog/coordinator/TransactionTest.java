@@ -312,7 +312,6 @@ class TransactionTest {
   }
 
   @Test
-  @ExpectedToFail("an offsets partition keeps the tombstones of 512 ids")
   void fencedInstanceStaysFencedAfterManyIdsHaveExpired() {
     startInstance(fixture, "transfers", usesVersion2);
     for (int index = 0; index < 512; index++) {
@@ -321,6 +320,19 @@ class TransactionTest {
     fixture.runForMillis(103_000);
 
     assertThat(client.initProducer()).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
+  void lastInstanceResumesAfterManyIdsOfSingleTransactionsHaveExpired() {
+    client.commitTransaction(1);
+    client.commitTransaction(2);
+    for (int index = 0; index < 600; index++) {
+      startInstance(fixture, "other-" + index, usesVersion2).commitTransaction(2);
+    }
+    fixture.runForMillis(103_000);
+
+    assertThat(client.addGroup()).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
+    assertThat(client.initProducer()).isEqualTo(Errors.NONE);
   }
 
   @Test

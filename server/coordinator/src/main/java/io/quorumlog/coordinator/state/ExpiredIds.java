@@ -18,16 +18,26 @@ public final class ExpiredIds {
   /** In order of expiration. */
   private final SequencedMap<UUID, Tombstone> tombstonesByIdHash = new LinkedHashMap<>();
 
-  /** Has the components of a {@link StoredTransaction} that identify its instance. */
+  /**
+   * Has the components of a {@link StoredTransaction} that identify its instance.
+   *
+   * @param wasReused whether the id has had more than one transaction
+   */
   public record Tombstone(
       UUID idHash,
       ProducerIdentity producer,
       @Nullable ProducerIdentity previousProducer,
-      @Nullable Integer uncleanLeaderEpoch) {}
+      @Nullable Integer uncleanLeaderEpoch,
+      boolean wasReused) {}
 
   /** Returns the tombstone of the id's last expiration, even if the id has a state again. */
   public @Nullable Tombstone findTombstone(String transactionalId) {
     return tombstonesByIdHash.get(hashId(transactionalId));
+  }
+
+  /** Returns whether a tombstone may have been removed to make room. */
+  public boolean isFull() {
+    return tombstonesByIdHash.size() == MAX_TOMBSTONE_COUNT;
   }
 
   void addTransaction(StoredTransaction expired) {
@@ -36,13 +46,20 @@ public final class ExpiredIds {
             hashId(expired.transactionalId()),
             expired.producer(),
             expired.previousProducer(),
-            expired.uncleanLeaderEpoch()));
+            expired.uncleanLeaderEpoch(),
+            expired.transactionNumber() > 1));
   }
 
   void putTombstone(Tombstone tombstone) {
     tombstonesByIdHash.putLast(tombstone.idHash(), tombstone);
     if (tombstonesByIdHash.size() > MAX_TOMBSTONE_COUNT) {
-      tombstonesByIdHash.pollFirstEntry();
+      // Applications that use a new id for each transaction must not displace idle producers.
+      tombstonesByIdHash.remove(
+          tombstonesByIdHash.values().stream()
+              .filter(other -> !other.wasReused())
+              .findFirst()
+              .orElse(tombstonesByIdHash.firstEntry().getValue())
+              .idHash());
     }
   }
 

@@ -374,13 +374,13 @@ public final class TransactionCoordinator {
 
   /**
    * Decides for an id without a state. Without a tombstone either, {@code claimed} is taken for its
-   * last instance, as in Kafka, unless an unclean election may have lost the state.
+   * last instance, as in Kafka, unless that may have been displaced, or lost in an unclean election.
    */
   private boolean mayHaveExpiredSuccessor(String transactionalId, ProducerIdentity claimed) {
-    ExpiredIds.Tombstone tombstone =
-        host.getStore().getTransactions().getExpiredIds().findTombstone(transactionalId);
+    ExpiredIds expiredIds = host.getStore().getTransactions().getExpiredIds();
+    ExpiredIds.Tombstone tombstone = expiredIds.findTombstone(transactionalId);
     if (tombstone == null) {
-      return host.getUncleanLeaderEpoch() != RecoveryState.NO_EPOCH;
+      return expiredIds.isFull() || host.getUncleanLeaderEpoch() != RecoveryState.NO_EPOCH;
     }
     return predatesUncleanElection(tombstone.uncleanLeaderEpoch())
         || !(claimed.equals(tombstone.producer()) || claimed.equals(tombstone.previousProducer()));
