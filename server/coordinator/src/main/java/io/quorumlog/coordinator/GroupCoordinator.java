@@ -153,8 +153,8 @@ public final class GroupCoordinator {
             settings.get(CoordinatorSettings.MAX_OFFSET_METADATA_BYTES));
     var fetches = new OffsetFetchApi(router, batches, metadata, metadataBarrier);
     var descriptions = new GroupDescriptionApis(router, batches, metadataBarrier);
-    var deletions = new GroupDeletionApis(router, batches, metadata);
     var olderConnections = new OlderConnections(loop);
+    var deletions = new GroupDeletionApis(router, batches, metadata, olderConnections);
     transactions =
         new TransactionApis(
             router,

@@ -2,6 +2,8 @@ package io.quorumlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.metadata.MetadataRecord;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -225,6 +227,53 @@ class CommitOrderTest {
     for (int offset = 0; offset < 10; offset++) {
       assertThat(commitOffset(connections[offset % 2], offset % 2, offset)).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, false",
+    "false, false, false",
+    "true, true, false",
+    "false, true, false",
+    "true, false, true"
+  })
+  void dropsTimedOutDeletionThatWouldRemoveALaterCommit(
+      boolean deletesGroup, boolean isTransactional, boolean changesCoordinator) {
+    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST));
+    long oldConnection = openConnection();
+    if (isTransactional) {
+      TransactionClient.startInstance(fixture, "transfers", true).commitTransaction(20);
+    } else {
+      assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
+    }
+    fixture.runForMillis(100);
+    if (changesCoordinator) {
+      fixture.failOver();
+    }
+
+    fixture.connectionOpenNanos = oldConnection;
+    Call<?> deletion = deletesGroup ? client.startGroupDeletion() : client.startOffsetDeletion(0);
+    fixture.runForMillis(250);
+    deletion.closeConnection("the client has timed out");
+    fixture.runForMillis(1000);
+
+    assertThat(client.readOffset(0)).isEqualTo(20);
+  }
+
+  @Test
+  void delaysOnlyTheFirstDeletionOfALiveConnection() {
+    long connection = openConnection();
+    var other = new GroupClient(fixture, "other");
+    assertThat(other.commitOffset(0, 1)).isEqualTo(Errors.NONE);
+    assertThat(client.commitOffset(0, 1)).isEqualTo(Errors.NONE);
+    fixture.connectionOpenNanos = connection;
+    assertThat(other.deleteGroup()).isEqualTo(Errors.NONE);
+
+    var deletion = client.startGroupDeletion();
+    fixture.runForMillis(50);
+
+    assertThat(deletion.isCompleted()).isTrue();
+    assertThat(client.readOffset(0)).isEqualTo(-1);
   }
 
   private long openConnection() {

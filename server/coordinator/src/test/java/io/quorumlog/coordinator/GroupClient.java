@@ -285,18 +285,18 @@ final class GroupClient {
         .getFirst();
   }
 
-  Errors deleteGroup() {
-    return Errors.forCode(
-        sendRequest(
-                new DeleteGroupsRequestData().setGroupsNames(List.of(groupId)),
-                new DeleteGroupsResponseData())
-            .waitForResponse()
-            .results()
-            .find(groupId)
-            .errorCode());
+  Call<DeleteGroupsResponseData> startGroupDeletion() {
+    return sendRequest(
+        new DeleteGroupsRequestData().setGroupsNames(List.of(groupId)),
+        new DeleteGroupsResponseData());
   }
 
-  Errors deleteOffset(int partitionIndex) {
+  Errors deleteGroup() {
+    return Errors.forCode(
+        startGroupDeletion().waitForResponse().results().find(groupId).errorCode());
+  }
+
+  Call<OffsetDeleteResponseData> startOffsetDeletion(int partitionIndex) {
     var request = new OffsetDeleteRequestData().setGroupId(groupId);
     request
         .topics()
@@ -307,7 +307,11 @@ final class GroupClient {
                     List.of(
                         new OffsetDeleteRequestData.OffsetDeleteRequestPartition()
                             .setPartitionIndex(partitionIndex))));
-    var response = sendRequest(request, new OffsetDeleteResponseData()).waitForResponse();
+    return sendRequest(request, new OffsetDeleteResponseData());
+  }
+
+  Errors deleteOffset(int partitionIndex) {
+    var response = startOffsetDeletion(partitionIndex).waitForResponse();
     return Errors.forCode(
         response.errorCode() != 0
             ? response.errorCode()

@@ -30,7 +30,11 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
-/** DeleteGroups and OffsetDelete. Neither removes an offset that a member may be using. */
+/**
+ * DeleteGroups and OffsetDelete. Neither removes an offset that a member may be using. A request that
+ * TCP delivers after its timeout must not remove a later commit either, so it first waits for the end
+ * of its connection if the group has had a commit since that was last known to be open.
+ */
 public final class GroupDeletionApis {
   /** What writing a record costs in units of {@link SliceScheduler}. */
   private static final int DELETION_UNITS = 10;
@@ -38,8 +42,15 @@ public final class GroupDeletionApis {
   private final GroupRouter router;
   private final BatchRunner batches;
   private final MetadataView metadata;
+  private final OlderConnections olderConnections;
 
-  public GroupDeletionApis(GroupRouter router, BatchRunner batches, MetadataView metadata) {
+  /** Lets an administrator who deletes idle groups one by one wait only for the first. */
+  private @Nullable LiveConnection lastLiveConnection;
+
+  private record LiveConnection(long openNanos, long liveNanos) {}
+
+  public GroupDeletionApis(GroupRouter router, BatchRunner batches, MetadataView metadata, OlderConnections olderConnections) {
+    this.olderConnections = olderConnections;
     this.router = router;
     this.batches = batches;
     this.metadata = metadata;
@@ -53,6 +64,7 @@ public final class GroupDeletionApis {
           deleteGroup(
               groupId,
               context,
+              /* hasWaited= */ false,
               error ->
                   callback.accept(
                       new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code())));
@@ -77,7 +89,7 @@ public final class GroupDeletionApis {
             context,
             countEntries(request),
             () -> collectPartitions(request, image),
-            partitions -> writeDeletion(request, context, image, partitions));
+            partitions -> writeDeletion(request, context, image, partitions, /* hasWaited= */ false));
   }
 
   private static long countEntries(OffsetDeleteRequestData request) {
@@ -103,7 +115,8 @@ public final class GroupDeletionApis {
       OffsetDeleteRequestData request,
       RequestContext context,
       ClusterImage image,
-      PartitionSet requestedPartitions) {
+      PartitionSet requestedPartitions,
+      boolean hasWaited) {
     String groupId = request.groupId();
     Consumer<Errors> sendError =
         error -> context.sendResponse(new OffsetDeleteResponseData().setErrorCode(error.code()));
@@ -115,6 +128,12 @@ public final class GroupDeletionApis {
     Set<String> subscribedTopics = group == null ? Set.of() : group.findSubscribedTopics();
     if (subscribedTopics == null) {
       reportConfirmedRefusal(shard, Errors.NON_EMPTY_GROUP, sendError);
+      return;
+    }
+    if (!hasWaited && mayBeOvertaken(shard, groupId, context)) {
+      repeatIfConnected(
+          context,
+          () -> writeDeletion(request, context, image, requestedPartitions, /* hasWaited= */ true));
       return;
     }
     Access access = context.getAccess();
@@ -194,7 +213,7 @@ public final class GroupDeletionApis {
     return response;
   }
 
-  private void deleteGroup(String groupId, RequestContext context, Consumer<Errors> callback) {
+  private void deleteGroup(String groupId, RequestContext context, boolean hasWaited, Consumer<Errors> callback) {
     if (!context.getAccess().isAllowedOnGroup(AclOperation.DELETE, groupId)) {
       callback.accept(Errors.GROUP_AUTHORIZATION_FAILED);
       return;
@@ -206,6 +225,8 @@ public final class GroupDeletionApis {
     Group group = shard.getGroup(groupId);
     if (group != null && group.hasMembers()) {
       reportConfirmedRefusal(shard, Errors.NON_EMPTY_GROUP, callback);
+    } else if (!hasWaited && mayBeOvertaken(shard, groupId, context)) {
+      repeatIfConnected(context, () -> deleteGroup(groupId, context, /* hasWaited= */ true, callback));
     } else {
       shard.writeRecord(
           new GroupRecord.DeleteGroup(groupId),
@@ -214,6 +235,26 @@ public final class GroupDeletionApis {
             callback.accept(error);
           });
     }
+  }
+
+  private boolean mayBeOvertaken(CoordinatorShard shard, String groupId, RequestContext context) {
+    long openNanos = context.getConnectionOpenNanos();
+    return shard
+        .getCommitOrder()
+        .mayHaveCommitSince(
+            groupId,
+            lastLiveConnection != null && lastLiveConnection.openNanos() == openNanos
+                ? lastLiveConnection.liveNanos()
+                : openNanos);
+  }
+
+  private void repeatIfConnected(RequestContext context, Runnable repetition) {
+    olderConnections.repeatIfConnected(
+        context,
+        liveNanos -> {
+          lastLiveConnection = new LiveConnection(context.getConnectionOpenNanos(), liveNanos);
+          repetition.run();
+        });
   }
 
   /** Returns null after it has arranged for {@code errorCallback} to receive the reason. */

@@ -22,8 +22,13 @@ public record OlderConnections(EventLoop loop) {
       RequestContext context, boolean isRetried, String reason, LongConsumer repetition) {
     if (isRetried) {
       context.closeConnection(reason);
-      return;
+    } else {
+      repeatIfConnected(context, repetition);
     }
+  }
+
+  /** Like {@link #dropOrRepeatRequest}, for a request that is not repeated. */
+  void repeatIfConnected(RequestContext context, LongConsumer repetition) {
     loop.schedule(
         CLOSE_WAIT_NANOS,
         () -> {

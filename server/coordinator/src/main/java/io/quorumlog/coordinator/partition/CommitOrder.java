@@ -94,6 +94,9 @@ public final class CommitOrder {
     /** The same for all committers that are unknown or have been forgotten. */
     long unknownConnectionNanos = Long.MIN_VALUE;
 
+    /** When the last commit arrived, in a transaction or not. */
+    long lastArrivalNanos;
+
     int pruneThresholdCount = MIN_PRUNED_COMMITTER_COUNT;
     int pendingCount;
 
@@ -147,13 +150,23 @@ public final class CommitOrder {
     return conflict;
   }
 
+  /** Returns whether a commit of the group may have arrived at or after {@code sinceNanos}. */
+  public boolean mayHaveCommitSince(String groupId, long sinceNanos) {
+    GroupSources sources = sourcesByGroup.get(groupId);
+    return sinceNanos < takeoverNanos || (sources != null && sinceNanos <= sources.lastArrivalNanos);
+  }
+
+  /** Like {@link #startCommit}, for offsets that {@code TransactionalCommits} has ordered. */
+  Consumer<Errors> startTransactionalCommit(String groupId) {
+    GroupSources sources = startWrite(groupId);
+    return _ -> finishWrite(groupId, sources);
+  }
+
   /**
    * Notes a commit that is being written, and returns the callback for the outcome of the write.
    */
   Consumer<Errors> startCommit(GroupRecord.CommitOffsets commit, Source source) {
-    GroupSources sources =
-        sourcesByGroup.computeIfAbsent(commit.groupId(), _ -> new GroupSources());
-    sources.pendingCount++;
+    GroupSources sources = startWrite(commit.groupId());
     var accepted = new AcceptedCommit(source, clock.getAsLong());
     for (TopicOffsets topic : commit.topics()) {
       int[] partitionIndexes = topic.partitionIndexes();
@@ -179,13 +192,24 @@ public final class CommitOrder {
     }
     return error -> {
       accepted.applied = error == Errors.NONE;
-      if (--sources.pendingCount == 0 && storedGroups.apply(commit.groupId()) == null) {
-        sourcesByGroup.remove(commit.groupId());
-      }
+      finishWrite(commit.groupId(), sources);
     };
   }
 
-  /** Forgets the groups and topics that have no stored offset and no pending commit. */
+  private GroupSources startWrite(String groupId) {
+    GroupSources sources = sourcesByGroup.computeIfAbsent(groupId, _ -> new GroupSources());
+    sources.pendingCount++;
+    sources.lastArrivalNanos = clock.getAsLong();
+    return sources;
+  }
+
+  private void finishWrite(String groupId, GroupSources sources) {
+    if (--sources.pendingCount == 0 && storedGroups.apply(groupId) == null) {
+      sourcesByGroup.remove(groupId);
+    }
+  }
+
+  /** Forgets the groups and topics that are not stored and have no pending commit. */
   void removeObsoleteSources() {
     sourcesByGroup
         .entrySet()
@@ -218,7 +242,7 @@ public final class CommitOrder {
     }
     StoredGroup group = storedGroups.apply(groupId);
     sources.commitsByTopic.keySet().retainAll(group == null ? Set.of() : group.getTopicIds());
-    return sources.commitsByTopic.isEmpty();
+    return group == null;
   }
 
   private boolean hasStoredOffset(String groupId, TopicOffsets topic, int rowIndex) {

@@ -288,10 +288,12 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
       return;
     }
     environment.memory().addUsage(growthBytes);
+    Consumer<Errors> orderCallback = commitOrder.startTransactionalCommit(pending.groupId());
     writer.writeRecord(
         pending,
         error -> {
           environment.memory().addUsage(-growthBytes);
+          orderCallback.accept(error);
           callback.accept(error);
         });
   }
