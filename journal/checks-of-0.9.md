@@ -24,7 +24,6 @@ although each fix had passed its own test, its script and the seeds. Most regres
 
 - Over 60 registrations and a takeover within as many seconds put the broker epoch ahead of the clock, which skips about 2^23 epochs without a clock fault. Some 220 of those would end the skips.
 - librdkafka's retry of a compacted batch in a `LogAppendTime` topic should now be fatal, where Kafka succeeds.
-- A delayed DeleteGroups or OffsetDelete is applied although its connection has closed, and removes later commits.
 - Below the min ISR, `answerStableHeartbeat` does not reset a member's recorded silence.
 - `EvictionProofs.startCheck` loads whole objects, whatever the leader's heap.
 - A controller of 0.5 GiB at its limit of one-partition topics used 117 of 134 MB in a recovery, without traffic.

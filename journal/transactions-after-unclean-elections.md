@@ -15,7 +15,7 @@ Each id stores the unclean leader epoch of its offsets partition as of its produ
 | Skip a range of epochs | Not built. Each transaction of Java 4 takes one, so no range is large enough |
 | A new producer id at the next InitProducerId | Built. It needs no format, and applies at every level. Alone, it lets a running producer of the original protocol reuse transaction numbers |
 | Also fence running producers | Built, at level 9. A claimed identity is refused too, because the lost records may have named a successor |
-| Also abort their open transactions | Not built. Most elections lose nothing, and Flink loses the records of an aborted, pre-committed transaction. So an open transaction of Java can still commit, [wrongly](bugs/commit-ended-earlier-transaction.md) if the election did lose records |
+| Also abort their open transactions | Not built. Most elections lose nothing, and Flink loses the records of an aborted, pre-committed transaction. So an open transaction of Java can still commit, after a check |
 
 ## Only a coordinator proves that no marker will come
 
@@ -27,6 +27,20 @@ A new producer id leaves the old one's open transactions without any marker. `Or
 | Abort after `transaction.max.timeout.ms` | Not built. A committed transaction's marker can wait longer |
 | Ask every offsets partition for the producer id | Built. It takes one call for each of them, so checks run one at a time, and only in a cluster whose offsets topic has had such an election |
 
+## The participants confirm a commit
+
+The elected log may show [another transaction than the producer means](bugs/commit-ended-earlier-transaction.md), or only some of its participants. `ParticipantChecks` compares it with what has survived.
+
+| Option | Result |
+|---|---|
+| Ask the listed participants for the producer's last marker | Not built. A partition remembers the markers of four producers, and a group none, so a missing marker proves nothing |
+| Require each listed participant to have the open transaction | Built. The next transaction begins only after all markers, so that shows which one the producer means. In version 2, its commit marker counts too, for a repeated request |
+| Also ask each unfenced broker for other participants | Built. Without it, three of six simulated cases failed |
+| Abort the stored transaction before an unlisted participant aborts its part | Built. That abort removes the evidence a second after the election. Without it, three of the six failed |
+| Add the unlisted participants, and commit them too | Not built. It would save Flink's records after a lossy election, but no answer shows that the list is complete while a broker is down |
+
+A first version required the marker of the preceding number before the open transaction. Flink's resumed producer has not negotiated a protocol version, and may end a transaction of version 2, which follows any earlier marker. So only a later number is refused.
+
 ## A marker says what it commits
 
 At level 9 a commit's call names the epoch of its batches. That tells the two protocols apart, and shows that the transaction began when every leader wrote the previous marker.
@@ -34,3 +48,4 @@ At level 9 a commit's call names the epoch of its batches. That tells the two pr
 ## Checks
 
 `spec/orphans.pml` passes. It fails without the new producer id, without fencing running producers, without asking the coordinator, and without checking the open transaction again after the answer.
+`spec/commit-check.pml` passes. It fails without either kind of check, without the abort for an unlisted participant, and if the commit ignores that abort.

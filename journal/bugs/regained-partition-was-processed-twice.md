@@ -15,11 +15,17 @@ If this coordinator has seen no fetch of the member, only an offset that does no
 
 **Options that were rejected.** Comparing the gain with the transaction's start needs a new field between coordinators, and misses a transaction whose first send follows the gain.
 Requiring a fetch after every gain needs no history, but would fail each new instance of an application that seeks.
-Applying the offset rule to librdkafka, whose fetches have no member id, failed 11 transactions in a minute of a loop that sends `position()`.
+Applying the offset rule to librdkafka, whose fetches have no member id, failed 11 transactions in a minute of a loop that sends `position()`. See below.
 
-**Cost.** Up to 1 MiB of heap for each offsets partition. One aborted transaction for each partition that an application regains and seeks in without a fetch: 2 to 3 in 50 s of joins and leaves. That is kept, because the duplicates were worse.
+**Second fix.** A coordinator change hid the loss, a refusal whose response was lost let the retry pass, and other clients than Java had only the check of ownership.
+At level 9, `ChangePositions` records and the checkpoint replicate the history. A refusal holds for its whole transaction. The offset rule applies to all clients, but only to the first offset after the loss.
+The earlier attempt never forgot a loss after an accepted offset, so it probably refused a later, unchanged position. The same loop now had no failure in 2,224 commits and 53 assignments.
 
-**Still open.** The history is not replicated, so a coordinator change between the loss and the commit hides the loss. So does a call of `position` or `committed` between the regain and the commit, or a lost refusal whose request is repeated.
-Other clients than Java have only the check of ownership. `@ExpectedToFail` tests show the first and the last case.
+Deriving the losses from the membership records would need no new record, but fetches do, and a replica could not tell whether its leader wrote those. One record for each member's loss could have filled the limit of 10,000 uncommitted records when many sessions expire, so a change of a group writes one.
 
-**Tests.** `TransactionTest.acceptsOffsetsOfUnreportedPartitionWhosePositionMemberHasFetched`, and the two `refusesOutdatedPosition...`.
+**Cost.** Up to 1 MiB of heap for each led offsets partition, and 256 KiB for each replica and checkpoint. One more record for each revocation, and for each first fetch of a gained partition. One aborted transaction for each partition that an application regains and seeks in without a fetch: 2 to 3 in 50 s of joins and leaves. That is kept, because the duplicates were worse.
+
+**Still open.** A call of `position` or `committed` between the regain and the commit hides the loss: its request equals that of `poll`. Other clients than Java can repeat records if their outdated offset exceeds the interim owner's, which an `@ExpectedToFail` test shows.
+Their requests then equal those of a correct member, so only failing the first transaction after every regain would end it. A replica keeps the history of about 400 members for each offsets partition.
+
+**Tests.** `TransactionTest.acceptsOffsetsOfUnreportedPartitionWhosePositionMemberHasFetched`, `acceptsRepeatedOffsetOfPartitionThatLibrdkafkaHasRegainedAndAdvanced`, and those named `refusesOutdatedPosition...`.

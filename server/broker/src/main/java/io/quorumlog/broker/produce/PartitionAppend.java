@@ -209,6 +209,7 @@ final class PartitionAppend implements Replica.AppendCallback {
             callback.accept(
                 // Producers do not retry the coordinators' errors in a Produce response.
                 verification.error() == Errors.COORDINATOR_NOT_AVAILABLE
+                        || claim.mayBeOfAbortedTransaction(request.context)
                     ? Errors.NOT_ENOUGH_REPLICAS
                     : verification.error(),
                 verification.transactionNumber()));

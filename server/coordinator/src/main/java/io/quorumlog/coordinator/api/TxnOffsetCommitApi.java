@@ -101,17 +101,25 @@ public record TxnOffsetCommitApi(
       sendResponse(commit, router.getRoutingError(request.groupId()));
       return;
     }
+    var claim =
+        new Claim(
+            request.transactionalId(),
+            request.producerId(),
+            request.producerEpoch(),
+            context.getApiVersion() >= FIRST_VERSION_THAT_ADDS_GROUP);
     shard
         .getTransactionalCommits()
         .verifyGroup(
-            new Claim(
-                request.transactionalId(),
-                request.producerId(),
-                request.producerEpoch(),
-                context.getApiVersion() >= FIRST_VERSION_THAT_ADDS_GROUP),
+            claim,
             request.groupId(),
             context.getConnectionOpenNanos(),
-            context.containFailures(verification -> writeCommit(shard, commit, verification)));
+            context.containFailures(verification -> {
+                  if (claim.mayBeOfAbortedTransaction(context)) {
+                    sendResponse(commit, Errors.COORDINATOR_NOT_AVAILABLE);
+                  } else {
+                    writeCommit(shard, commit, verification);
+                  }
+                }));
   }
 
   private void writeCommit(CoordinatorShard shard, Commit commit, Verification verification) {

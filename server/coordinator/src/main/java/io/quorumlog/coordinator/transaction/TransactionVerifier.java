@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.transaction;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.protocol.RequestContext;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -14,7 +15,17 @@ public interface TransactionVerifier {
    *     and begins one if necessary, as in {@code transaction.version=2}
    */
   record Claim(
-      String transactionalId, long producerId, short producerEpoch, boolean addsParticipant) {}
+      String transactionalId, long producerId, short producerEpoch, boolean addsParticipant) {
+
+    /**
+     * Returns whether the verified request of {@code context} must be dropped. A client closes the
+     * connection of a request that has timed out, and may abort. In the original protocol, nothing
+     * else keeps a late batch or offset out of its next transaction.
+     */
+    public boolean mayBeOfAbortedTransaction(RequestContext context) {
+      return !addsParticipant && !context.isConnected();
+    }
+  }
 
   /**
    * The coordinator's answer.

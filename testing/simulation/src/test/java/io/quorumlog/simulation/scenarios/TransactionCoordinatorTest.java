@@ -143,6 +143,73 @@ class TransactionCoordinatorTest {
     assertCommitted("a", "b");
   }
 
+  /** TCP delivers the requests, and the end of their connections, in the next transaction. */
+  @Test
+  void timedOutRequestsOfAbortedTransactionDoNotJoinTheNextOne() {
+    writeValue("a");
+    commitTransaction();
+    int groupCoordinatorId = cluster.getCoordinatorId(GROUP_ID);
+    var abandoned = createRequests(Duration.ofMillis(500));
+    this.<Long>repeatRequest(
+        callback ->
+            abandoned.readStableOffset(groupCoordinatorId, GROUP_ID, scenario.partition, callback));
+    scenario.<Outcome<Long>>startOperation(
+            callback -> abandoned.readStableOffset(1, GROUP_ID, scenario.partition, callback))
+        .waitForResult();
+    for (int brokerId : List.of(1, groupCoordinatorId)) {
+      scenario.network.delayConnections(
+          cluster.getClientMachine(), scenario.getMachine(brokerId), Duration.ofSeconds(3));
+    }
+    var live = createRequests(Duration.ofSeconds(3));
+    addParticipants(live);
+    abandoned.produceValue(1, producer, scenario.partition, sequence, "aborted", _ -> {});
+    abandoned.commitOffset(groupCoordinatorId, producer, GROUP_ID, scenario.partition, 9, _ -> {});
+    scenario.runForMillis(1000);
+    producer =
+        repeatRequest(callback -> live.endTransaction(getCoordinatorId(), producer, false, callback));
+
+    addParticipants(live);
+    scenario.runForMillis(5000);
+    producer =
+        repeatRequest(callback -> live.endTransaction(getCoordinatorId(), producer, true, callback));
+
+    scenario.runForMillis(1000);
+    var reader = new CommittedReader(scenario.client, scenario.partition, 1 << 20);
+    this.<FetchResponseData.PartitionData>repeatRequest(
+        callback -> reader.fetchValues(1, "", callback));
+    long offset =
+        repeatRequest(
+            callback ->
+                live.readStableOffset(groupCoordinatorId, GROUP_ID, scenario.partition, callback));
+    assertThat(List.of(reader.getValues(), offset)).containsExactly(List.of("a"), 1L);
+  }
+
+  private TransactionRequests createRequests(Duration requestTimeout) {
+    return new TransactionRequests(
+        cluster.createUncheckedClient(requestTimeout), transactionalId, requests.usesVersion2());
+  }
+
+  /** In version 2, the transaction gets another group than that of the test. */
+  private void addParticipants(TransactionRequests sender) {
+    if (sender.usesVersion2()) {
+      this.<Boolean>repeatRequest(
+          callback ->
+              sender.commitOffset(
+                  cluster.getCoordinatorId("other"),
+                  producer,
+                  "other",
+                  scenario.partition,
+                  1,
+                  callback));
+    } else {
+      this.<Boolean>repeatRequest(
+          callback ->
+              sender.addPartition(getCoordinatorId(), producer, scenario.partition, callback));
+      this.<Boolean>repeatRequest(
+          callback -> sender.addGroup(getCoordinatorId(), producer, GROUP_ID, callback));
+    }
+  }
+
   private void writeValue(String value) {
     if (!requests.usesVersion2()) {
       this.<Boolean>repeatRequest(
