@@ -27,5 +27,6 @@ Deriving the losses from the membership records would need no new record, but fe
 
 **Still open.** A call of `position` or `committed` between the regain and the commit hides the loss: its request equals that of `poll`. Other clients than Java can repeat records if their outdated offset exceeds the interim owner's, which an `@ExpectedToFail` test shows.
 Their requests then equal those of a correct member, so only failing the first transaction after every regain would end it. A replica keeps the history of about 400 members for each offsets partition.
+That of a former member is removed after an hour, or crashed consumers would in time fill 30 MB on a broker with 120 offsets partitions.
 
 **Tests.** `TransactionTest.acceptsOffsetsOfUnreportedPartitionWhosePositionMemberHasFetched`, `acceptsRepeatedOffsetOfPartitionThatLibrdkafkaHasRegainedAndAdvanced`, and those named `refusesOutdatedPosition...`.

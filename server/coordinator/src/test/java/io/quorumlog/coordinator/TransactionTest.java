@@ -227,6 +227,24 @@ class TransactionTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"55, ILLEGAL_GENERATION", "65, NONE"})
+  void forgetsLostPartitionsOfMemberThatWasAbsentForAnHour(long absenceMinutes, Errors expected) {
+    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST));
+    fixture.clientSoftwareName = "apache-kafka-java";
+    var member = new ConsumerClient(fixture, "first");
+    ConsumerClient.convergeGroup(List.of(member));
+    member.fetchPositions();
+    fixture.runForMillis(Duration.ofMinutes(absenceMinutes).toMillis());
+    fixture.failOver();
+    member.memberEpoch = 0;
+    member.owned = PartitionSet.EMPTY;
+    ConsumerClient.convergeGroup(List.of(member));
+    assertThat(client.initProducer()).isEqualTo(Errors.NONE);
+
+    assertThat(sendOffsetAs(member)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {5, 7})
   void refusesOutdatedPositionOfLibrdkafka(long interimOffset) {
     assertThat(sendOffsetAs(regainPartitions("librdkafka", interimOffset)))

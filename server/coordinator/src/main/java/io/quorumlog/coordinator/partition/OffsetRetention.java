@@ -27,6 +27,7 @@ final class OffsetRetention {
   private static final int WRITE_UNITS = 20;
 
   private final CoordinatorShard shard;
+  private final FormerMembers formerMembers;
   private final CoordinatorEnvironment environment;
   private final Map<String, PendingAging> pendingAgings = new HashMap<>();
   private long lastAgingNanos;
@@ -36,6 +37,7 @@ final class OffsetRetention {
 
   OffsetRetention(CoordinatorShard shard, CoordinatorEnvironment environment) {
     this.shard = shard;
+    formerMembers = new FormerMembers(shard);
     this.environment = environment;
     lastAgingNanos = environment.runningClock().getNanos();
   }
@@ -91,6 +93,7 @@ final class OffsetRetention {
               if (includesAging) {
                 lastAgingNanos = environment.runningClock().getNanos();
                 shard.getCommitOrder().removeObsoleteSources();
+                formerMembers.ageEntries(elapsedMillis);
                 shard
                     .getTransactions()
                     .ageTransactionalIds(

@@ -28,7 +28,8 @@ public final class MemberPositions {
   private final long maxHeapBytes;
   private long heapBytes;
 
-  record Key(String groupId, String memberId) {}
+  /** Identifies a member. */
+  public record Key(String groupId, String memberId) {}
 
   /** One member's part of a checkpoint. */
   record Entry(Key key, History history) {}
@@ -119,6 +120,10 @@ public final class MemberPositions {
     }
     putHistory(new Key(groupId, change.memberId()), next);
     return true;
+  }
+
+  public List<Key> listKeys() {
+    return List.copyOf(historiesByKey.keySet());
   }
 
   List<Entry> listEntries() {
