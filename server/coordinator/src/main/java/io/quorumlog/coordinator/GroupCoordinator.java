@@ -130,7 +130,8 @@ public final class GroupCoordinator {
             Duration.ofMinutes(settings.get(CoordinatorSettings.OFFSETS_RETENTION_MINUTES)),
             settings.get(CoordinatorSettings.RETENTION_CHECK_INTERVAL));
     router = new GroupRouter(environment, replicas, settings.get(NodeSettings.NODE_ID));
-    callHandler = new LocalCallHandler(router, replicas, new ParticipantChecks(router, replicas, metadata));
+    callHandler =
+        new LocalCallHandler(router, replicas, new ParticipantChecks(router, replicas, metadata));
     orphans =
         new OrphanedTransactions(
             environment.transactions(),

@@ -31,9 +31,9 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * DeleteGroups and OffsetDelete. Neither removes an offset that a member may be using. A request that
- * TCP delivers after its timeout must not remove a later commit either, so it first waits for the end
- * of its connection if the group has had a commit since that was last known to be open.
+ * DeleteGroups and OffsetDelete. Neither removes an offset that a member may be using. A request
+ * that TCP delivers after its timeout must not remove a later commit either, so it first waits for
+ * the end of its connection if the group has had a commit since that was last known to be open.
  */
 public final class GroupDeletionApis {
   /** What writing a record costs in units of {@link SliceScheduler}. */
@@ -49,7 +49,11 @@ public final class GroupDeletionApis {
 
   private record LiveConnection(long openNanos, long liveNanos) {}
 
-  public GroupDeletionApis(GroupRouter router, BatchRunner batches, MetadataView metadata, OlderConnections olderConnections) {
+  public GroupDeletionApis(
+      GroupRouter router,
+      BatchRunner batches,
+      MetadataView metadata,
+      OlderConnections olderConnections) {
     this.olderConnections = olderConnections;
     this.router = router;
     this.batches = batches;
@@ -89,7 +93,8 @@ public final class GroupDeletionApis {
             context,
             countEntries(request),
             () -> collectPartitions(request, image),
-            partitions -> writeDeletion(request, context, image, partitions, /* hasWaited= */ false));
+            partitions ->
+                writeDeletion(request, context, image, partitions, /* hasWaited= */ false));
   }
 
   private static long countEntries(OffsetDeleteRequestData request) {
@@ -213,7 +218,8 @@ public final class GroupDeletionApis {
     return response;
   }
 
-  private void deleteGroup(String groupId, RequestContext context, boolean hasWaited, Consumer<Errors> callback) {
+  private void deleteGroup(
+      String groupId, RequestContext context, boolean hasWaited, Consumer<Errors> callback) {
     if (!context.getAccess().isAllowedOnGroup(AclOperation.DELETE, groupId)) {
       callback.accept(Errors.GROUP_AUTHORIZATION_FAILED);
       return;
@@ -226,7 +232,8 @@ public final class GroupDeletionApis {
     if (group != null && group.hasMembers()) {
       reportConfirmedRefusal(shard, Errors.NON_EMPTY_GROUP, callback);
     } else if (!hasWaited && mayBeOvertaken(shard, groupId, context)) {
-      repeatIfConnected(context, () -> deleteGroup(groupId, context, /* hasWaited= */ true, callback));
+      repeatIfConnected(
+          context, () -> deleteGroup(groupId, context, /* hasWaited= */ true, callback));
     } else {
       shard.writeRecord(
           new GroupRecord.DeleteGroup(groupId),

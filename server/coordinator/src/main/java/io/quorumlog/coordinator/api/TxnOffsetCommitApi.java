@@ -113,7 +113,8 @@ public record TxnOffsetCommitApi(
             claim,
             request.groupId(),
             context.getConnectionOpenNanos(),
-            context.containFailures(verification -> {
+            context.containFailures(
+                verification -> {
                   if (claim.mayBeOfAbortedTransaction(context)) {
                     sendResponse(commit, Errors.COORDINATOR_NOT_AVAILABLE);
                   } else {
@@ -133,7 +134,9 @@ public record TxnOffsetCommitApi(
       return;
     }
     Errors error =
-        verification.error() == Errors.NONE ? validateMember(shard, commit, verification.transactionNumber()) : verification.error();
+        verification.error() == Errors.NONE
+            ? validateMember(shard, commit, verification.transactionNumber())
+            : verification.error();
     if (error != Errors.NONE || commit.topics().isEmpty()) {
       sendResponse(commit, error);
     } else if (router.exceedsGroupLimit(shard, request.groupId())) {
@@ -151,7 +154,8 @@ public record TxnOffsetCommitApi(
   }
 
   /** Fences a member that has lost its partitions (KIP-447). */
-  private static Errors validateMember(CoordinatorShard shard, Commit commit, int transactionNumber) {
+  private static Errors validateMember(
+      CoordinatorShard shard, Commit commit, int transactionNumber) {
     TxnOffsetCommitRequestData request = commit.request();
     if (request.generationIdOrMemberEpoch() < 0 && request.memberId().isEmpty()) {
       return Errors.NONE;
@@ -164,7 +168,8 @@ public record TxnOffsetCommitApi(
                 request.memberId(),
                 request.groupInstanceId(),
                 request.generationIdOrMemberEpoch(),
-                commit.topics(), transactionNumber);
+                commit.topics(),
+                transactionNumber);
     // Producers stop at any error that Kafka does not return here.
     return switch (error) {
       case STALE_MEMBER_EPOCH, REBALANCE_IN_PROGRESS -> Errors.ILLEGAL_GENERATION;

@@ -54,7 +54,8 @@ public final class ConsumerGroup extends Group {
     target = new TargetAssignment(this, host, assignments, roster, membership.generation());
     positions = new PositionChanges(groupId, host);
     lifecycle =
-        new MemberLifecycle(groupId, host, roster, target, sessions, positions, this::scheduleDeadline);
+        new MemberLifecycle(
+            groupId, host, roster, target, sessions, positions, this::scheduleDeadline);
   }
 
   /** Continues a group from its committed state. The time to give up partitions starts anew. */
@@ -183,7 +184,11 @@ public final class ConsumerGroup extends Group {
    */
   @Override
   public Errors validateTransactionalCommit(
-      String memberId, @Nullable String instanceId, int memberEpoch, List<TopicOffsets> offsets, int transactionNumber) {
+      String memberId,
+      @Nullable String instanceId,
+      int memberEpoch,
+      List<TopicOffsets> offsets,
+      int transactionNumber) {
     Errors error = validateCommit(memberId, instanceId, memberEpoch, offsets);
     if (error != Errors.NONE || roster.isClassic(memberId)) {
       return error;
@@ -212,7 +217,8 @@ public final class ConsumerGroup extends Group {
           // A member without a known fetch may seek by itself, or omit its id from OffsetFetch as
           // librdkafka does, so only lack of progress counts.
           if (history.hasFetched()
-              || topic.offsets()[rowIndex] <= host.getCommittedOffset(groupId, partition).offset()) {
+              || topic.offsets()[rowIndex]
+                  <= host.getCommittedOffset(groupId, partition).offset()) {
             isOutdated = true;
           }
         }
@@ -220,7 +226,12 @@ public final class ConsumerGroup extends Group {
     }
     PartitionSet checked = regained.build();
     if (!checked.isEmpty() || history.refusedNumber() != null) {
-      positions.applyChange(new MemberPositions.Change(memberId, MemberPositions.Event.CHECKED, checked, isOutdated ? transactionNumber : null));
+      positions.applyChange(
+          new MemberPositions.Change(
+              memberId,
+              MemberPositions.Event.CHECKED,
+              checked,
+              isOutdated ? transactionNumber : null));
       positions.writeChanges();
     }
     return isOutdated ? Errors.STALE_MEMBER_EPOCH : Errors.NONE;
@@ -230,10 +241,11 @@ public final class ConsumerGroup extends Group {
   public void recordOffsetFetch(String memberId, PartitionSet partitions) {
     Member member = roster.getMember(memberId);
     if (member != null) {
-      positions.applyChange(new MemberPositions.Change(
-          memberId,
-          MemberPositions.Event.FETCHED,
-          member.progress().collectHeldPartitions().intersect(partitions)));
+      positions.applyChange(
+          new MemberPositions.Change(
+              memberId,
+              MemberPositions.Event.FETCHED,
+              member.progress().collectHeldPartitions().intersect(partitions)));
       positions.writeChanges();
     }
   }

@@ -272,7 +272,9 @@ final class MemberLifecycle {
       holds.removeHold(member.memberId());
     }
     // A consumer that has left joins again only in a poll.
-    positions.applyChange(new MemberPositions.Change(member.memberId(), MemberPositions.Event.LEFT, PartitionSet.EMPTY));
+    positions.applyChange(
+        new MemberPositions.Change(
+            member.memberId(), MemberPositions.Event.LEFT, PartitionSet.EMPTY));
     return new ConsumerGroupHeartbeatResponseData()
         .setMemberId(member.memberId())
         .setMemberEpoch(requestEpoch);
@@ -330,7 +332,8 @@ final class MemberLifecycle {
 
   private void recordLostPartitions(Member previous, Progress next) {
     if (!next.equals(previous.progress()) && !roster.isClassic(previous.memberId())) {
-      positions.applyChange(new MemberPositions.Change(
+      positions.applyChange(
+          new MemberPositions.Change(
               previous.memberId(),
               MemberPositions.Event.LOST,
               previous.progress().collectHeldPartitions().subtract(next.collectHeldPartitions())));

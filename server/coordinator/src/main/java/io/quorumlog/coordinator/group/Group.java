@@ -65,7 +65,11 @@ public abstract class Group {
 
   /** Like {@link #validateCommit}, for a TxnOffsetCommit request. */
   public Errors validateTransactionalCommit(
-      String memberId, @Nullable String instanceId, int generation, List<TopicOffsets> offsets, int transactionNumber) {
+      String memberId,
+      @Nullable String instanceId,
+      int generation,
+      List<TopicOffsets> offsets,
+      int transactionNumber) {
     return validateCommit(memberId, instanceId, generation, offsets);
   }
 

@@ -153,7 +153,8 @@ public final class CommitOrder {
   /** Returns whether a commit of the group may have arrived at or after {@code sinceNanos}. */
   public boolean mayHaveCommitSince(String groupId, long sinceNanos) {
     GroupSources sources = sourcesByGroup.get(groupId);
-    return sinceNanos < takeoverNanos || (sources != null && sinceNanos <= sources.lastArrivalNanos);
+    return sinceNanos < takeoverNanos
+        || (sources != null && sinceNanos <= sources.lastArrivalNanos);
   }
 
   /** Like {@link #startCommit}, for offsets that {@code TransactionalCommits} has ordered. */

@@ -35,8 +35,10 @@ public final class GroupStore {
     /** Adds the retention periods that commits have requested. */
     @WireTag(3)
     record Version3(
-        List<StoredGroup.SnapshotV3> groups, @Since(6) TransactionStore.Snapshot transactions,
-        @Since(value = FeatureLevels.REPLICATES_MEMBER_POSITIONS, ignorable = true) List<MemberPositions.Entry> memberPositions)
+        List<StoredGroup.SnapshotV3> groups,
+        @Since(6) TransactionStore.Snapshot transactions,
+        @Since(value = FeatureLevels.REPLICATES_MEMBER_POSITIONS, ignorable = true)
+            List<MemberPositions.Entry> memberPositions)
         implements Checkpoint {}
   }
 

@@ -43,7 +43,10 @@ public final class MemberPositions {
    * @param refusedNumber that of the transaction whose offsets the last check has refused, if any
    */
   public record History(
-      PartitionSet fetched, PartitionSet lost, boolean hasFetched, @Nullable Integer refusedNumber) {
+      PartitionSet fetched,
+      PartitionSet lost,
+      boolean hasFetched,
+      @Nullable Integer refusedNumber) {
     private static final History EMPTY =
         new History(PartitionSet.EMPTY, PartitionSet.EMPTY, false, null);
   }
@@ -104,15 +107,22 @@ public final class MemberPositions {
         switch (change.event()) {
           case FETCHED ->
               new History(
-                  history.fetched().union(partitions), history.lost().subtract(partitions), true, history.refusedNumber());
+                  history.fetched().union(partitions),
+                  history.lost().subtract(partitions),
+                  true,
+                  history.refusedNumber());
           case LOST ->
               new History(
                   history.fetched().subtract(partitions),
                   history.lost().union(partitions),
-                  history.hasFetched(), history.refusedNumber());
+                  history.hasFetched(),
+                  history.refusedNumber());
           case CHECKED ->
               new History(
-                  history.fetched(), history.lost().subtract(partitions), history.hasFetched(), change.refusedNumber());
+                  history.fetched(),
+                  history.lost().subtract(partitions),
+                  history.hasFetched(),
+                  change.refusedNumber());
           case LEFT -> History.EMPTY;
         };
     if (next.equals(history)) {

@@ -16,8 +16,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Compares a coordinator's open transaction from before an unclean election with the partitions and
- * groups. The elected log may lack some of its participants, its end, and later transactions. It may
- * commit only if each listed participant still has it, and no other one has it or a later one.
+ * groups. The elected log may lack some of its participants, its end, and later transactions. It
+ * may commit only if each listed participant still has it, and no other one has it or a later one.
  *
  * <p>Each check returns NONE, INVALID_TXN_STATE for a difference, or a retriable error.
  */

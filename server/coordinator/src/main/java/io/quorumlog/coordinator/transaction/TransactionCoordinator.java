@@ -374,7 +374,8 @@ public final class TransactionCoordinator {
 
   /**
    * Decides for an id without a state. Without a tombstone either, {@code claimed} is taken for its
-   * last instance, as in Kafka, unless that may have been displaced, or lost in an unclean election.
+   * last instance, as in Kafka, unless that may have been displaced, or lost in an unclean
+   * election.
    */
   private boolean mayHaveExpiredSuccessor(String transactionalId, ProducerIdentity claimed) {
     ExpiredIds expiredIds = host.getStore().getTransactions().getExpiredIds();

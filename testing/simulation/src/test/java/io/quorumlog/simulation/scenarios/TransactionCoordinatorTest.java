@@ -153,7 +153,8 @@ class TransactionCoordinatorTest {
     this.<Long>repeatRequest(
         callback ->
             abandoned.readStableOffset(groupCoordinatorId, GROUP_ID, scenario.partition, callback));
-    scenario.<Outcome<Long>>startOperation(
+    scenario
+        .<Outcome<Long>>startOperation(
             callback -> abandoned.readStableOffset(1, GROUP_ID, scenario.partition, callback))
         .waitForResult();
     for (int brokerId : List.of(1, groupCoordinatorId)) {
@@ -166,12 +167,14 @@ class TransactionCoordinatorTest {
     abandoned.commitOffset(groupCoordinatorId, producer, GROUP_ID, scenario.partition, 9, _ -> {});
     scenario.runForMillis(1000);
     producer =
-        repeatRequest(callback -> live.endTransaction(getCoordinatorId(), producer, false, callback));
+        repeatRequest(
+            callback -> live.endTransaction(getCoordinatorId(), producer, false, callback));
 
     addParticipants(live);
     scenario.runForMillis(5000);
     producer =
-        repeatRequest(callback -> live.endTransaction(getCoordinatorId(), producer, true, callback));
+        repeatRequest(
+            callback -> live.endTransaction(getCoordinatorId(), producer, true, callback));
 
     scenario.runForMillis(1000);
     var reader = new CommittedReader(scenario.client, scenario.partition, 1 << 20);
