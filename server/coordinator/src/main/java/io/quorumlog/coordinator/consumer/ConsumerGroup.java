@@ -54,8 +54,7 @@ public final class ConsumerGroup extends Group {
     target = new TargetAssignment(this, host, assignments, roster, membership.generation());
     positions = new PositionChanges(groupId, host);
     lifecycle =
-        new MemberLifecycle(
-            groupId, host, roster, target, sessions, positions, this::scheduleDeadline);
+        new MemberLifecycle(host, roster, target, sessions, positions, this::scheduleDeadline);
   }
 
   /** Continues a group from its committed state. The time to give up partitions starts anew. */

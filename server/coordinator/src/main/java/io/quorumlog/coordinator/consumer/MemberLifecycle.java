@@ -39,7 +39,6 @@ final class MemberLifecycle {
    */
   private static final int RECONCILING_INTERVAL_MILLIS = 200;
 
-  private final String groupId;
   private final GroupHost host;
   private final ConsumerRoster roster;
   private final TargetAssignment target;
@@ -58,14 +57,12 @@ final class MemberLifecycle {
   private boolean wasRemoved = true;
 
   MemberLifecycle(
-      String groupId,
       GroupHost host,
       ConsumerRoster roster,
       TargetAssignment target,
       MemberSessions sessions,
       PositionChanges positions,
       LongConsumer deadlineScheduler) {
-    this.groupId = groupId;
     this.host = host;
     this.roster = roster;
     this.target = target;
