@@ -23,6 +23,9 @@ public final class EpochSkips {
   /** The lead over the clock that skew between controllers and a burst of elections explain. */
   private static final long MAX_IGNORED_LEAD = 60;
 
+  /** The lead of the broker epoch that each broker explains, as by an upgrade and its rollback. */
+  private static final long MAX_IGNORED_REGISTRATIONS_PER_BROKER = 2;
+
   /** No clock skips beyond this, so that repeated clock faults cannot exhaust the epochs. */
   private static final long MAX_SKIPPED_EPOCH = 7L << 28;
 
@@ -34,11 +37,21 @@ public final class EpochSkips {
    *
    * <p>An epoch that is ahead of the clock, as after a clock fault, skips to the next value that is
    * congruent to the clock. From then on, each skip equals the seconds since the previous one.
+   *
+   * <p>Each registration takes a broker epoch, so the return of a rack puts those ahead of a correct
+   * clock. A clock fault would have put the leader epochs ahead too.
    */
   public static List<MetadataRecord> planTakeoverSkip(ClusterImage image, long wallClockMillis) {
     long clockEpoch = computeClockEpoch(wallClockMillis);
-    long leaderEpoch = computeSkippedEpoch(image.getMinLeaderEpoch(), clockEpoch);
-    long brokerEpoch = computeSkippedEpoch(image.getLastBrokerEpoch(), clockEpoch);
+    long leaderEpoch = computeSkippedEpoch(image.getMinLeaderEpoch(), clockEpoch, MAX_IGNORED_LEAD);
+    long maxBrokerLead =
+        MAX_IGNORED_LEAD + MAX_IGNORED_REGISTRATIONS_PER_BROKER * image.getBrokers().size();
+    boolean hasClockReceded = leaderEpoch - image.getMinLeaderEpoch() >= CLOCK_MODULUS - maxBrokerLead;
+    long brokerEpoch =
+        computeSkippedEpoch(
+            image.getLastBrokerEpoch(),
+            clockEpoch,
+            hasClockReceded ? MAX_IGNORED_LEAD : maxBrokerLead);
     boolean isNewCluster = image.getLastBrokerEpoch() == 0;
     boolean isAhead =
         leaderEpoch > image.getMinLeaderEpoch() || brokerEpoch > image.getLastBrokerEpoch();
@@ -62,12 +75,12 @@ public final class EpochSkips {
     return wallClockMillis / 1000 - CLOCK_ORIGIN.getEpochSecond();
   }
 
-  private static long computeSkippedEpoch(long epoch, long clockEpoch) {
+  private static long computeSkippedEpoch(long epoch, long clockEpoch, long maxIgnoredLead) {
     if (clockEpoch >= epoch && clockEpoch <= MAX_CLOCK_EPOCH) {
       return clockEpoch;
     }
     long skipCount = Math.floorMod(clockEpoch - epoch, CLOCK_MODULUS);
-    return skipCount >= CLOCK_MODULUS - MAX_IGNORED_LEAD || epoch + skipCount > MAX_SKIPPED_EPOCH
+    return skipCount >= CLOCK_MODULUS - maxIgnoredLead || epoch + skipCount > MAX_SKIPPED_EPOCH
         ? epoch
         : epoch + skipCount;
   }

@@ -2,13 +2,18 @@ package io.quorumlog.controller.leadership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.Endpoint;
+import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.ClusterImages;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.SkipEpochs;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +66,23 @@ class EpochSkipsTest {
   }
 
   @Test
+  void skipsNoBrokerEpochsForLeadThatRegistrationsExplain() {
+    ClusterImage next = applyTakeover(registerBrokers(image, 333), START.plusSeconds(30));
+
+    assertThat(next.getLastBrokerEpoch()).isEqualTo(START_EPOCH + 333);
+    assertThat(next.getMinLeaderEpoch()).isEqualTo(START_EPOCH + 30);
+  }
+
+  @Test
+  void restoreAfterSmallClockFaultOfLargeClusterStartsAboveLostBrokerEpochs() {
+    ClusterImage backup = applyTakeover(registerBrokers(image, 333), START.plusSeconds(1500));
+    ClusterImage lost = applyTakeover(backup, START.plusSeconds(1000));
+    ClusterImage restored = applyTakeover(backup, START.plusSeconds(1100));
+
+    assertThat(restored.getLastBrokerEpoch()).isEqualTo(lost.getLastBrokerEpoch() + 100);
+  }
+
+  @Test
   void alternatingClocksCannotExhaustEpochs() {
     ClusterImage next = image;
     for (int count = 0; count < 1000; count++) {
@@ -69,6 +91,27 @@ class EpochSkipsTest {
 
     assertThat(next.getMinLeaderEpoch()).isBetween(START_EPOCH, Integer.MAX_VALUE - 100_000_000);
     assertThat(next.getLastBrokerEpoch()).isLessThan(Integer.MAX_VALUE - 100_000_000);
+  }
+
+  private static ClusterImage registerBrokers(ClusterImage image, int brokerCount) {
+    List<MetadataRecord> records = new ArrayList<>();
+    for (int brokerId = 1; brokerId <= brokerCount; brokerId++) {
+      var processId = new UUID(0, brokerId);
+      records.add(
+          new MetadataRecord.RegisterBroker(
+              new BrokerRegistration(
+                  brokerId,
+                  image.getLastBrokerEpoch() + brokerId,
+                  processId,
+                  processId,
+                  Map.of(),
+                  new Endpoint("broker" + brokerId, 9093),
+                  "",
+                  BrokerRegistration.State.FENCED,
+                  /* walPosition= */ 0,
+                  /* rolledBack= */ false)));
+    }
+    return applyRecords(image, records);
   }
 
   private static ClusterImage applyTakeover(ClusterImage image, Instant clock) {
