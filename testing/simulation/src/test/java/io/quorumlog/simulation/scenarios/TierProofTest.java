@@ -510,6 +510,8 @@ class TierProofTest {
     tier.enableTier();
     tier.waitUntilEvicted();
     List<StoredObject> undoneObjects = tier.remote.listObjects();
+    // A restore skips one leader epoch per second, and the restart may have used several.
+    scenario.runForMillis(10_000);
 
     restoreBackup.run();
     tier.enableTier();
