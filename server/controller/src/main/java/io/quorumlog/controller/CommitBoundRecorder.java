@@ -1,6 +1,7 @@
 package io.quorumlog.controller;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controllerclient.LocalReplicas.ReplicaPosition;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
@@ -42,7 +43,6 @@ final class CommitBoundRecorder {
     }
     ClusterImage image = delta.image();
     Set<PartitionId> partitionIds = listAffectedPartitions(delta);
-    partitionIds.retainAll(context.tracker().getSuspendedPartitions());
     // The high watermark of a new leader is not current, so it bounds nothing.
     partitionIds.removeIf(
         partitionId ->
@@ -67,9 +67,18 @@ final class CommitBoundRecorder {
         (leaderId, partitionIds) -> probeLeader(image, leaderId, partitionIds));
   }
 
-  /** A change of a topic's settings can drop a bound, or invalidate the answer that is awaited. */
+  /**
+   * Returns the suspended partitions that {@code delta} affects. A change of a topic's settings can
+   * drop a bound, or invalidate the answer that is awaited.
+   */
   private Set<PartitionId> listAffectedPartitions(MetadataDelta delta) {
-    Set<PartitionId> partitionIds = new LinkedHashSet<>(delta.changedPartitions());
+    Set<PartitionId> partitionIds = new LinkedHashSet<>();
+    delta.visitChangedGroups(
+        (_, group) -> {
+          if (PartitionTracker.isSuspended(group.topic(), group.state())) {
+            partitionIds.addAll(group.listPartitionIds());
+          }
+        });
     if (!delta.reconfiguredTopicIds().isEmpty()) {
       Set<UUID> topicIds = Set.copyOf(delta.reconfiguredTopicIds());
       for (PartitionId partitionId : context.tracker().getSuspendedPartitions()) {

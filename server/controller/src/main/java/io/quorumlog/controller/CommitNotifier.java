@@ -31,6 +31,12 @@ record CommitNotifier(MetadataLoader delegate, Supplier<@Nullable Leadership> le
     }
   }
 
+  /** Responses and the next fencing wait for the active controller's commits. */
+  @Override
+  public boolean prioritizesEntries() {
+    return leadership.get() != null;
+  }
+
   @Override
   public void loadSnapshot(long endOffset, byte[] snapshot) {
     delegate.loadSnapshot(endOffset, snapshot);

@@ -22,6 +22,7 @@ record ControllerContext(
     Voter voter,
     MetadataView committed,
     PartitionTracker tracker,
+    PartitionChangeLog changeLog,
     LivenessMonitor liveness,
     DeletedTopicNames deletedNames,
     LoadReports loadReports,

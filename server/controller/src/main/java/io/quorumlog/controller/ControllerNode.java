@@ -130,6 +130,7 @@ public final class ControllerNode implements Node {
             voter,
             loader,
             new PartitionTracker(),
+            new PartitionChangeLog(loop.createWorker("change-log")),
             liveness,
             new DeletedTopicNames(loop, loader, liveness),
             loadReports,

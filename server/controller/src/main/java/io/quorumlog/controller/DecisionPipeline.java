@@ -39,30 +39,37 @@ final class DecisionPipeline {
   private final Voter voter;
   private final int leaderEpoch;
   private final MetadataView committed;
+  private final PartitionChangeLog changeLog;
   private final Runnable progressListener;
   private final ArrayDeque<PendingBatch> pendingBatches = new ArrayDeque<>();
-  private ClusterImage pendingImage;
   private long pendingBytes;
   private long minIsrReductionEndOffset;
   private boolean closed;
 
   /** {@code progressListener} runs between the steps of a batch, each of which can take seconds. */
   DecisionPipeline(
-      Voter voter, int leaderEpoch, MetadataView committed, Runnable progressListener) {
+      Voter voter,
+      int leaderEpoch,
+      MetadataView committed,
+      PartitionChangeLog changeLog,
+      Runnable progressListener) {
     this.progressListener = progressListener;
     this.voter = voter;
     this.leaderEpoch = leaderEpoch;
     this.committed = committed;
-    this.pendingImage = committed.getImage();
+    this.changeLog = changeLog;
   }
 
   int getLeaderEpoch() {
     return leaderEpoch;
   }
 
-  /** Returns the image on which decisions are made. */
+  /**
+   * Returns the image on which decisions are made. It follows the quorum's own entries while no
+   * batch is pending, so that the next batch's delta can be reused at its commit.
+   */
   ClusterImage getImage() {
-    return pendingImage;
+    return pendingBatches.isEmpty() ? committed.getImage() : pendingBatches.getLast().delta.image();
   }
 
   /** Returns whether a batch that {@code image} lacks has lowered the min ISR of any topic. */
@@ -123,25 +130,25 @@ final class DecisionPipeline {
       return true;
     }
     progressListener.run();
-    byte[] payload = MetadataBatches.encode(records, pendingImage.getFeatures().level());
+    ClusterImage image = getImage();
+    byte[] payload = MetadataBatches.encode(records, image.getFeatures().level());
     progressListener.run();
     if (payload.length > Voter.MAX_ENTRY_BYTES) {
       return false;
     }
     // Applied first, so that records which the image rejects never reach the log.
-    MetadataDelta delta = pendingImage.applyRecords(pendingImage.getEndOffset() + 1, records);
-    pendingImage = delta.image();
+    MetadataDelta delta = image.applyRecords(image.getEndOffset() + 1, records);
     if (delta.reconfiguredTopicIds().stream()
         .anyMatch(
             topicId ->
                 getMinIsr(delta.image(), topicId) < getMinIsr(delta.previousImage(), topicId))) {
-      minIsrReductionEndOffset = pendingImage.getEndOffset();
+      minIsrReductionEndOffset = delta.image().getEndOffset();
     }
     pendingBatches.add(new PendingBatch(payload, delta));
     pendingBytes += payload.length;
     voter.appendEntry(leaderEpoch, payload);
     progressListener.run();
-    PartitionChangeLog.logChanges(cause, records, delta);
+    changeLog.logChanges(cause, records, delta);
     return true;
   }
 
@@ -214,10 +221,6 @@ final class DecisionPipeline {
     }
     batch.committed = true;
     pendingBytes -= batch.payload.length;
-    if (pendingBatches.isEmpty()) {
-      // Both are equal now. Keeping one shares its memory.
-      pendingImage = committed.getImage();
-    }
     batch.onCommit.forEach(Runnable::run);
   }
 }

@@ -28,7 +28,7 @@ final class DisconnectedLeaderReplacement {
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
 
-  /** The brokers that no controller observed alive at the previous probe. */
+  /** The unfenced brokers that no controller observed alive at the previous probe. */
   private Set<Integer> previousSilentIds = Set.of();
 
   DisconnectedLeaderReplacement(ControllerContext context, DecisionPipeline pipeline) {
@@ -42,7 +42,9 @@ final class DisconnectedLeaderReplacement {
     Set<Integer> silentIds = new HashSet<>();
     for (BrokerRegistration broker : image.getBrokers()) {
       BrokerContact contact = contacts.get(broker.brokerId());
-      if (contact == null || !contact.isAlive()) {
+      // A fenced broker leads nothing, and those of a lost rack hold every partition.
+      if (broker.state() != BrokerRegistration.State.FENCED
+          && (contact == null || !contact.isAlive())) {
         silentIds.add(broker.brokerId());
       }
     }

@@ -6,15 +6,12 @@ import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.controller.leadership.BrokerTransitions;
 import io.quorumlog.controller.leadership.EpochSkips;
-import io.quorumlog.controller.leadership.PartitionTracker;
-import io.quorumlog.controller.leadership.Registrations;
 import io.quorumlog.controller.liveness.FencingDecision;
 import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
-import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.raft.QuorumDescription;
@@ -23,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -45,6 +41,7 @@ final class Leadership {
 
   private final ControllerContext context;
   private final DecisionPipeline pipeline;
+  private final RegistrationQueue registrations;
   private final IsrProposalQueue isrProposals;
   private final AdminQueue adminQueue;
   private final QuorumQueries queries;
@@ -60,7 +57,12 @@ final class Leadership {
     this.context = context;
     this.pipeline =
         new DecisionPipeline(
-            context.voter(), leaderEpoch, context.committed(), context.liveness()::recordProgress);
+            context.voter(),
+            leaderEpoch,
+            context.committed(),
+            context.changeLog(),
+            context.liveness()::recordProgress);
+    this.registrations = new RegistrationQueue(context, pipeline);
     this.isrProposals = new IsrProposalQueue(context, pipeline);
     context.adminOperations().handleActivation(context.tracker().getPlacementLoad());
     this.originFilter = new OriginFilter(leaderEpoch);
@@ -159,18 +161,8 @@ final class Leadership {
       refuseRequest(responder);
       return;
     }
-    ClusterImage image = pipeline.getImage();
-    PartitionTracker tracker = context.tracker();
     switch (request) {
-      case ControllerRequest.Register register ->
-          pipeline.submitDecision(
-              ChangeCause.REGISTRATION,
-              Registrations.decideRegistration(
-                  image,
-                  Objects.requireNonNull(context.committed().getClusterId()),
-                  tracker::getLeaderCount,
-                  register),
-              responder);
+      case ControllerRequest.Register register -> registrations.addRequest(register, responder);
       case ControllerRequest.ChangeIsrs changeIsrs ->
           isrProposals.addRequest(origin.channelId(), changeIsrs, responder);
       case ControllerRequest.ChangeIsrGroups changeIsrs ->
@@ -201,8 +193,7 @@ final class Leadership {
   /**
    * Fences and unfences, in one batch if that fits. Parts of {@code decision} that the pending
    * image has overtaken are skipped. Further failures follow at once, before any ISR proposal,
-   * because a fencing costs far less than the shrinks that it replaces. Recoveries that do not fit
-   * follow in the next decision.
+   * because a fencing costs far less than the shrinks that it replaces.
    */
   void handleFencingDecision(FencingDecision decision, Runnable onCommit) {
     Iterator<FencingDecision.Failure> failures = sortByCell(decision.failures()).iterator();
@@ -241,7 +232,7 @@ final class Leadership {
     }
     for (BrokerRegistration recovered : decision.recoveredBrokers()) {
       BrokerRegistration broker = findIncarnation(recovered.brokerId(), recovered.brokerEpoch());
-      if (broker != null && broker.state() == State.FENCED && !transitions.isFull()) {
+      if (broker != null && broker.state() == State.FENCED) {
         LOG.info(
             NodeEvent.UNFENCING_DECIDED.getMarker(),
             "Unfencing broker {} with brokerEpoch={}",

@@ -7,6 +7,7 @@ import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +21,40 @@ import org.slf4j.LoggerFactory;
 final class PartitionChangeLog {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionChangeLog.class);
 
-  private int leaderEpochCount;
-  private int leaderCount;
-  private int shrinkCount;
-  private int expansionCount;
+  /** Counting takes a fifth as long as planning, and a rack's next batch waits for that. */
+  private static final int MIN_WORKER_PARTITION_COUNT = 10_000;
 
-  private PartitionChangeLog() {}
+  /** Each holds two images. The loss of a rack with a million partitions has about ten. */
+  private static final int MAX_QUEUED_BATCH_COUNT = 16;
 
-  static void logChanges(ChangeCause cause, List<MetadataRecord> records, MetadataDelta delta) {
-    var counts = new PartitionChangeLog();
+  private final Worker worker;
+  private int queuedBatchCount;
+
+  PartitionChangeLog(Worker worker) {
+    this.worker = worker;
+  }
+
+  /** Logs a large batch on the worker, so its line can follow those of later batches. */
+  void logChanges(ChangeCause cause, List<MetadataRecord> records, MetadataDelta delta) {
+    if (delta.changedPartitions().size() < MIN_WORKER_PARTITION_COUNT
+        || queuedBatchCount == MAX_QUEUED_BATCH_COUNT) {
+      writeLine(cause, records, delta);
+      return;
+    }
+    queuedBatchCount++;
+    worker.computeResult(
+        () -> {
+          writeLine(cause, records, delta);
+          return true;
+        },
+        _ -> queuedBatchCount--);
+  }
+
+  private static void writeLine(
+      ChangeCause cause, List<MetadataRecord> records, MetadataDelta delta) {
+    var counts = new ChangeCounts();
     delta.visitChangedGroups(counts::countChanges);
-    counts.leaderEpochCount = countLeaderEpochs(records);
+    int leaderEpochCount = countLeaderEpochs(records);
     List<Integer> fencedIds = new ArrayList<>();
     for (int brokerId : delta.changedBrokerIds()) {
       if (isUnfenced(delta.previousImage().getBroker(brokerId))
@@ -38,13 +62,12 @@ final class PartitionChangeLog {
         fencedIds.add(brokerId);
       }
     }
-    if (counts.leaderEpochCount + counts.shrinkCount + counts.expansionCount > 0
-        || !fencedIds.isEmpty()) {
+    if (leaderEpochCount + counts.shrinkCount + counts.expansionCount > 0 || !fencedIds.isEmpty()) {
       LOG.info(
           NodeEvent.PARTITIONS_CHANGED.getMarker(),
           "cause={} leader_epochs={} leaders={} isr_shrinks={} isr_expansions={} fenced={}",
           cause,
-          counts.leaderEpochCount,
+          leaderEpochCount,
           counts.leaderCount,
           counts.shrinkCount,
           counts.expansionCount,
@@ -66,13 +89,19 @@ final class PartitionChangeLog {
     return count;
   }
 
-  private void countChanges(@Nullable PartitionState previous, PartitionGroup group) {
-    if (previous != null) {
-      PartitionState current = group.state();
-      int count = group.getPartitionCount();
-      leaderCount += current.leaderId() != previous.leaderId() ? count : 0;
-      shrinkCount += hasIsrMemberOutside(previous, current) ? count : 0;
-      expansionCount += hasIsrMemberOutside(current, previous) ? count : 0;
+  private static final class ChangeCounts {
+    int leaderCount;
+    int shrinkCount;
+    int expansionCount;
+
+    void countChanges(@Nullable PartitionState previous, PartitionGroup group) {
+      if (previous != null) {
+        PartitionState current = group.state();
+        int count = group.getPartitionCount();
+        leaderCount += current.leaderId() != previous.leaderId() ? count : 0;
+        shrinkCount += hasIsrMemberOutside(previous, current) ? count : 0;
+        expansionCount += hasIsrMemberOutside(current, previous) ? count : 0;
+      }
     }
   }
 

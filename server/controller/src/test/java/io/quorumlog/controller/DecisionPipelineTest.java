@@ -7,9 +7,11 @@ import io.quorumlog.controller.admin.AdminFixture;
 import io.quorumlog.controller.leadership.BrokerTransitions;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.raft.Voter;
+import io.quorumlog.runtime.Worker;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,6 +47,7 @@ class DecisionPipelineTest {
             createStub(Voter.class, arguments -> payloads.add((byte[]) arguments[1])),
             1,
             createStub(MetadataView.class, _ -> fixture.image),
+            new PartitionChangeLog(createStub(Worker.class, _ -> fixture.image)),
             () -> entryCountsAtProgress.add(payloads.size()));
     var transitions = new BrokerTransitions(fixture.image, _ -> 0);
     transitions.changeState(fixture.image.getBroker(0), State.FENCED, 0);
@@ -67,6 +70,27 @@ class DecisionPipelineTest {
                 .map(image.getTopic(TOPIC_ID)::getLeaderId)
                 .distinct())
         .containsExactly(1);
+  }
+
+  @Test
+  void computesDeltaFromCommittedImageAfterEntryOfTheQuorum() {
+    var fixture = new AdminFixture(Map.of());
+    List<byte[]> payloads = new ArrayList<>();
+    var pipeline =
+        new DecisionPipeline(
+            createStub(Voter.class, arguments -> payloads.add((byte[]) arguments[1])),
+            1,
+            createStub(MetadataView.class, _ -> fixture.image),
+            new PartitionChangeLog(createStub(Worker.class, _ -> fixture.image)),
+            () -> {});
+    fixture.applyRecords(List.of());
+
+    pipeline.appendRecords(List.of(new MetadataRecord.CreateTopic(TOPIC_ID, "next", Map.of())));
+
+    // The loader applies the batch a second time unless its delta follows the committed image.
+    assertThat(pipeline.findPendingDelta(payloads.getFirst()))
+        .extracting(MetadataDelta::previousImage)
+        .isSameAs(fixture.image);
   }
 
   private static <T> T createStub(Class<T> type, Function<Object[], Object> method) {

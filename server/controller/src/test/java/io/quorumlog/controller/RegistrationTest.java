@@ -10,10 +10,14 @@ import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.PartitionState;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts and duplicate ids. All times are simulated. */
 class RegistrationTest {
@@ -34,6 +38,42 @@ class RegistrationTest {
 
     assertThat(cluster.getPartition(partitionId).leaderId()).isIn(2, 3);
     assertThat(cluster.getRegistration(1).rolledBack()).isFalse();
+  }
+
+  /** With a power loss, each registration also takes its broker out of the ISRs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void registersAndUnfencesRackInFewEntries(boolean losesPower) {
+    var cluster = new ControlPlane(1, 3, 120);
+    PartitionId partitionId = cluster.createPartition(2, 3, 120);
+    List<ScriptedBroker> rack = cluster.brokers.subList(0, 40);
+    rack.forEach(broker -> broker.expandsIsrs = false);
+    cluster.getBroker(120).expandsIsrs = false;
+    if (losesPower) {
+      rack.forEach(broker -> broker.machine.losePower());
+    } else {
+      rack.forEach(broker -> broker.machine.crash());
+      cluster.runForMillis(1000);
+    }
+    ClusterImage previous = cluster.getImage();
+
+    rack.forEach(ScriptedBroker::startProcess);
+    cluster.waitUntil(
+        "the new incarnations are active",
+        300,
+        () ->
+            rack.stream()
+                .allMatch(
+                    broker ->
+                        cluster.getRegistration(broker.id).brokerEpoch()
+                                > previous.getLastBrokerEpoch()
+                            && cluster.hasState(broker.id, State.ACTIVE)));
+
+    assertThat(cluster.getImage().getEndOffset() - previous.getEndOffset()).isLessThan(20);
+    assertThat(rack.stream().map(broker -> cluster.getRegistration(broker.id).brokerEpoch()))
+        .doesNotHaveDuplicates();
+    PartitionState state = cluster.getPartition(partitionId);
+    assertThat(state.selectReplicas(state.isrMask())).containsExactly(120);
   }
 
   @Test

@@ -17,6 +17,14 @@ public interface StateMachine {
    */
   void applyEntry(long offset, byte[] payload);
 
+  /**
+   * Returns whether all committed entries are applied before the loop reads more input. Otherwise
+   * the two alternate.
+   */
+  default boolean prioritizesEntries() {
+    return false;
+  }
+
   /** Replaces all state with the state after the entries below {@code endOffset}. */
   void loadSnapshot(long endOffset, byte[] snapshot);
 

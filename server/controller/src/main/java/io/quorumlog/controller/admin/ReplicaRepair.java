@@ -47,6 +47,7 @@ final class ReplicaRepair {
   private final Map<Integer, Long> downSinceNanos = new TreeMap<>();
 
   private @Nullable Long lastCheckNanos;
+  private @Nullable Long lastOutageCheckNanos;
   private boolean isSuspended;
 
   ReplicaRepair(Settings settings) {
@@ -56,9 +57,11 @@ final class ReplicaRepair {
 
   void applyDelta(MetadataDelta delta, long nowNanos) {
     // Standbys plan nothing, so this is where they learn that an outage has lasted until now.
-    if (downSinceNanos.size() > 1
-        && countDownNodes(delta.previousImage()) > getMaxDownCount(delta.previousImage())) {
-      downSinceNanos.replaceAll((_, _) -> nowNanos);
+    if (downSinceNanos.size() > 1 && isCheckDue(lastOutageCheckNanos, nowNanos)) {
+      lastOutageCheckNanos = nowNanos;
+      if (countDownNodes(delta.previousImage()) > getMaxDownCount(delta.previousImage())) {
+        downSinceNanos.replaceAll((_, _) -> nowNanos);
+      }
     }
     for (int brokerId : delta.changedBrokerIds()) {
       if (isDown(delta.image(), brokerId)) {
@@ -76,8 +79,7 @@ final class ReplicaRepair {
       HeapAdmission heapAdmission,
       Map<Integer, LoadReport> reportsByBrokerId,
       long nowNanos) {
-    if (lastCheckNanos != null
-        && nowNanos - lastCheckNanos < Math.min(Timing.POLL_INTERVAL_NANOS, delayNanos / 4)) {
+    if (!isCheckDue(lastCheckNanos, nowNanos)) {
       return List.of();
     }
     lastCheckNanos = nowNanos;
@@ -102,6 +104,12 @@ final class ReplicaRepair {
       }
     }
     return List.of();
+  }
+
+  /** A check visits every broker, which is too much for each entry and each round. */
+  private boolean isCheckDue(@Nullable Long previousNanos, long nowNanos) {
+    return previousNanos == null
+        || nowNanos - previousNanos >= Math.min(Timing.POLL_INTERVAL_NANOS, delayNanos / 4);
   }
 
   private void updateSuspension(double downCount, int maxDownCount) {

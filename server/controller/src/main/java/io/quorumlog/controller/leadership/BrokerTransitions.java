@@ -31,13 +31,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BrokerTransitions {
   /** Bounds the time and the memory that each node needs to apply a batch. */
-  private static final int MAX_REPLICAS_PER_BATCH = 100_000;
+  public static final int MAX_REPLICAS_PER_BATCH = 100_000;
 
   private final ClusterImage image;
   private final ChangeBatch batch;
   private final LeaderSelector selector;
   private final Int2ObjectMap<PartitionList> partitionsByChangedBrokerId =
       new Int2ObjectAVLTreeMap<>();
+  private int brokerCount;
   private int replicaCount;
 
   /** The brokers that are active after this batch. */
@@ -131,7 +132,7 @@ public final class BrokerTransitions {
   }
 
   public int getBrokerCount() {
-    return partitionsByChangedBrokerId.size();
+    return brokerCount;
   }
 
   /** Lets the batch release each failed broker from the ELRs whose whole ISR has outlived it. */
@@ -163,14 +164,16 @@ public final class BrokerTransitions {
   }
 
   private void recordState(int brokerId, State state) {
+    brokerCount++;
+    if (state == State.ACTIVE) {
+      // That changes no partition: leaders propose it for their ISRs, and elections follow later.
+      activeBrokerIds.add(brokerId);
+      return;
+    }
+    activeBrokerIds.remove(brokerId);
     PartitionList partitionIds = image.listPartitionsOfBroker(brokerId);
     partitionsByChangedBrokerId.put(brokerId, partitionIds);
     replicaCount += partitionIds.size();
-    if (state == State.ACTIVE) {
-      activeBrokerIds.add(brokerId);
-    } else {
-      activeBrokerIds.remove(brokerId);
-    }
   }
 
   /**
@@ -183,25 +186,17 @@ public final class BrokerTransitions {
     int isrMask = state.isrMask() & activeMask;
     if ((isrMask & state.getReplicaBit(state.leaderId())) != 0) {
       updateGroup(group, state.leaderId(), isrMask);
-    } else if (isrMask == 0) {
-      updateGroup(group, PartitionState.NO_LEADER, 0);
     } else {
-      int[] candidateIds = state.selectReplicas(isrMask);
-      long[] indexMasks = selector.distributeLeaderships(candidateIds, group.indexMask());
-      for (int index = 0; index < candidateIds.length; index++) {
-        if (indexMasks[index] != 0) {
-          updateGroup(group.selectPartitions(indexMasks[index]), candidateIds[index], isrMask);
-        }
-      }
+      selector.distributeGroup(
+          group, isrMask, (part, leaderId) -> updateGroup(part, leaderId, isrMask));
     }
   }
 
   private void updateGroup(PartitionGroup group, int leaderId, int isrMask) {
-    PartitionId partitionId = group.getFirstId();
     PartitionState state = group.state();
     PartitionChange change =
         PartitionTransitions.changeIsr(group.firstIndex(), state, leaderId, isrMask);
-    if (canReleaseElr(partitionId, state, change)) {
+    if (canReleaseElr(group, change)) {
       change = PartitionTransitions.releaseElr(change, change.elrMask());
     }
     for (int brokerId : restartedBrokerIds) {
@@ -228,8 +223,8 @@ public final class BrokerTransitions {
   }
 
   /** Otherwise the leader's confirmation releases the ELR, in a second entry. */
-  private boolean canReleaseElr(
-      PartitionId partitionId, PartitionState state, PartitionChange change) {
+  private boolean canReleaseElr(PartitionGroup group, PartitionChange change) {
+    PartitionState state = group.state();
     if (state.elrMask() != 0 || change.elrMask() == 0 || survivorIdsByFailedId.isEmpty()) {
       return false;
     }
@@ -242,7 +237,8 @@ public final class BrokerTransitions {
       }
     }
     // A sole leader must verify its tail first.
-    return state.countNodes(change.isrMask()) >= Math.max(2, batch.getMinIsr(partitionId, state));
+    return state.countNodes(change.isrMask())
+        >= Math.max(2, group.topic().getConfig().getEffectiveMinIsr(state));
   }
 
   private PartitionChange applyDiskExchange(

@@ -6,6 +6,7 @@ import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryState;
 import java.util.ArrayList;
@@ -50,9 +51,11 @@ public final class DisconnectedLeaderMoves {
       Set<Integer> silentBrokerIds) {
     Set<PartitionId> partitionIds = new PartitionSet(tracker.getSuspendedPartitions());
     for (int brokerId : silentBrokerIds) {
-      image.listPartitionsOfBroker(brokerId).stream()
-          .filter(id -> Objects.requireNonNull(image.getPartition(id)).leaderId() == brokerId)
-          .forEach(partitionIds::add);
+      for (PartitionGroup group : image.listPartitionsOfBroker(brokerId).listGroups(image)) {
+        if (group.state().leaderId() == brokerId) {
+          partitionIds.addAll(group.listPartitionIds());
+        }
+      }
     }
     if (partitionIds.isEmpty()) {
       return Map.of();

@@ -38,15 +38,16 @@ public final class EpochSkips {
    * <p>An epoch that is ahead of the clock, as after a clock fault, skips to the next value that is
    * congruent to the clock. From then on, each skip equals the seconds since the previous one.
    *
-   * <p>Each registration takes a broker epoch, so the return of a rack puts those ahead of a correct
-   * clock. A clock fault would have put the leader epochs ahead too.
+   * <p>Each registration takes a broker epoch, so the return of a rack puts those ahead of a
+   * correct clock. A clock fault would have put the leader epochs ahead too.
    */
   public static List<MetadataRecord> planTakeoverSkip(ClusterImage image, long wallClockMillis) {
     long clockEpoch = computeClockEpoch(wallClockMillis);
     long leaderEpoch = computeSkippedEpoch(image.getMinLeaderEpoch(), clockEpoch, MAX_IGNORED_LEAD);
     long maxBrokerLead =
         MAX_IGNORED_LEAD + MAX_IGNORED_REGISTRATIONS_PER_BROKER * image.getBrokers().size();
-    boolean hasClockReceded = leaderEpoch - image.getMinLeaderEpoch() >= CLOCK_MODULUS - maxBrokerLead;
+    boolean hasClockReceded =
+        leaderEpoch - image.getMinLeaderEpoch() >= CLOCK_MODULUS - maxBrokerLead;
     long brokerEpoch =
         computeSkippedEpoch(
             image.getLastBrokerEpoch(),

@@ -109,7 +109,8 @@ public final class PartitionTracker {
     }
   }
 
-  private static boolean isSuspended(TopicImage topic, PartitionState state) {
+  /** Returns whether {@code state} belongs in {@link #getSuspendedPartitions}. */
+  public static boolean isSuspended(TopicImage topic, PartitionState state) {
     return state.leaderId() != PartitionState.NO_LEADER
         && state.elrMask() != 0
         && state.countNodes(state.isrMask()) < topic.getConfig().getEffectiveMinIsr(state);

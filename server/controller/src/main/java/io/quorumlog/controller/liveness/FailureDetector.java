@@ -9,6 +9,9 @@ import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.runtime.PauseAwareClock;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,7 +44,9 @@ final class FailureDetector {
   private final Map<Integer, Long> fencingOffsets = new TreeMap<>();
 
   private ClusterImage image;
+  private List<BrokerRegistration> brokers = List.of();
   private List<BrokerRegistration> unfencedBrokers = List.of();
+  private Map<String, List<BrokerRegistration>> brokersByHost = Map.of();
 
   /** The last times at which at most half of the unfenced brokers, and no broker, was alive. */
   private long lastMinorityAliveNanos;
@@ -67,8 +72,9 @@ final class FailureDetector {
     return image;
   }
 
-  List<BrokerRegistration> getUnfencedBrokers() {
-    return unfencedBrokers;
+  /** See {@link HeartbeatTable#listUnhealthyBrokers}. Fenced brokers are included. */
+  List<BrokerRegistration> listUnhealthyBrokers() {
+    return table.listUnhealthyBrokers(brokers);
   }
 
   void applyDelta(MetadataDelta delta) {
@@ -84,8 +90,17 @@ final class FailureDetector {
         fencingOffsets.remove(brokerId);
       }
     }
-    unfencedBrokers =
-        image.getBrokers().stream().filter(broker -> broker.state() != State.FENCED).toList();
+    brokers = List.copyOf(image.getBrokers());
+    unfencedBrokers = new ArrayList<>();
+    brokersByHost = new HashMap<>();
+    for (BrokerRegistration broker : brokers) {
+      if (broker.state() != State.FENCED) {
+        unfencedBrokers.add(broker);
+      }
+      brokersByHost
+          .computeIfAbsent(broker.internalEndpoint().host(), _ -> new ArrayList<>())
+          .add(broker);
+    }
   }
 
   /** Returns null if no heartbeat of the registered incarnation has arrived. */
@@ -94,10 +109,12 @@ final class FailureDetector {
   }
 
   /** Tracks the contact with the fleet. Standbys do so too, because they may take over. */
-  void observeFleet() {
-    int aliveCount = 0;
-    for (BrokerRegistration broker : unfencedBrokers) {
-      aliveCount += isAlive(broker) || awaitsStandbys(broker) ? 1 : 0;
+  void observeFleet(List<BrokerRegistration> unhealthyBrokers) {
+    int aliveCount = unfencedBrokers.size();
+    for (BrokerRegistration broker : unhealthyBrokers) {
+      if (broker.state() != State.FENCED && !isAlive(broker) && !awaitsStandbys(broker)) {
+        aliveCount--;
+      }
     }
     if (2 * aliveCount <= unfencedBrokers.size() && !unfencedBrokers.isEmpty()) {
       lastMinorityAliveNanos = clock.getNanos();
@@ -107,27 +124,33 @@ final class FailureDetector {
     }
   }
 
-  /** Reports on a broker are awaited for {@code reportTimeoutNanos} after it has disconnected. */
-  Evaluation evaluateBrokers(long reportTimeoutNanos) {
-    observeFleet();
+  /**
+   * Judges {@code suspectedBrokers}, which are unhealthy and unfenced. Reports on one are awaited
+   * for {@code reportTimeoutNanos} after it has disconnected.
+   */
+  Evaluation evaluateBrokers(List<BrokerRegistration> suspectedBrokers, long reportTimeoutNanos) {
     var fleet =
         new FencingRule.Fleet(
             standbys.getVoterCount(),
             timeouts.maxSessionNanos(),
             clock.hasElapsed(lastMinorityAliveNanos, timeouts.maxSessionNanos()),
             clock.hasElapsed(lastNoneAliveNanos, timeouts.maxSessionNanos()));
-    Map<Integer, List<Observation>> peerObservations = collectPeerObservations();
-    var hostTimeouts = new HostTimeouts(table, timeouts, image.getBrokers());
+    Int2ObjectMap<List<Observation>> peerObservations = collectPeerObservations(suspectedBrokers);
+    IntSet idsWithSuccessor =
+        suspectedBrokers.isEmpty() ? IntSet.of() : table.findIdsWithLiveSuccessor(image);
+    var hostTimeouts = new HostTimeouts(table, timeouts, brokersByHost);
     List<Suspect> suspects = new ArrayList<>();
     Set<String> silentRacks = new HashSet<>();
-    for (BrokerRegistration broker : unfencedBrokers) {
-      List<Observation> peers = peerObservations.get(broker.brokerId());
-      if (peers != null) {
-        FencingRule.BrokerReports reports = collectReports(broker, peers, hostTimeouts);
-        suspects.add(new Suspect(broker, reports));
-        if (isOverdue(broker) && FencingRule.findFailure(reports, fleet) != null) {
-          silentRacks.add(broker.rack());
-        }
+    for (BrokerRegistration broker : suspectedBrokers) {
+      FencingRule.BrokerReports reports =
+          collectReports(
+              broker,
+              peerObservations.get(broker.brokerId()),
+              idsWithSuccessor.contains(broker.brokerId()),
+              hostTimeouts);
+      suspects.add(new Suspect(broker, reports));
+      if (isOverdue(broker) && FencingRule.findFailure(reports, fleet) != null) {
+        silentRacks.add(broker.rack());
       }
     }
     Set<Integer> suspectedBrokerIds = new HashSet<>();
@@ -179,25 +202,22 @@ final class FailureDetector {
         || standbys.findObserver(broker.incarnationId()) != null;
   }
 
-  /**
-   * Returns, for each unfenced broker that this controller does not observe alive or that reports a
-   * stall, the observations of its healthy peers.
-   */
-  private Map<Integer, List<Observation>> collectPeerObservations() {
-    Map<Integer, List<Observation>> observations = new HashMap<>();
-    for (BrokerRegistration broker : unfencedBrokers) {
-      BrokerContact contact = getContact(broker);
-      if (contact == null
-          || contact.heartbeat().stalled()
-          || table.observeProcess(broker.incarnationId()).status() != Status.ALIVE) {
-        observations.put(broker.brokerId(), new ArrayList<>());
-      }
+  /** Returns, for each of {@code suspectedBrokers}, the observations of its healthy peers. */
+  private Int2ObjectMap<List<Observation>> collectPeerObservations(
+      List<BrokerRegistration> suspectedBrokers) {
+    Int2ObjectMap<List<Observation>> observations = new Int2ObjectOpenHashMap<>();
+    for (BrokerRegistration broker : suspectedBrokers) {
+      observations.put(broker.brokerId(), new ArrayList<>());
     }
     if (observations.isEmpty()) {
       return observations;
     }
-    for (BrokerRegistration observer : image.getBrokers()) {
-      BrokerContact contact = getContact(observer);
+    for (BrokerRegistration observer : brokers) {
+      Heartbeat heartbeat = table.getHeartbeat(observer.incarnationId());
+      BrokerContact contact =
+          heartbeat != null && observesAnyBroker(heartbeat, observations.keySet())
+              ? getContact(observer)
+              : null;
       if (contact != null && contact.isHealthy()) {
         long ageNanos = contact.silenceNanos() + contact.heartbeat().timing().sampleAgeNanos();
         for (PeerObservation peer : contact.heartbeat().peers()) {
@@ -211,8 +231,20 @@ final class FailureDetector {
     return observations;
   }
 
+  private static boolean observesAnyBroker(Heartbeat heartbeat, IntSet brokerIds) {
+    for (PeerObservation peer : heartbeat.peers()) {
+      if (brokerIds.contains(peer.brokerId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private FencingRule.BrokerReports collectReports(
-      BrokerRegistration broker, List<Observation> peers, HostTimeouts hostTimeouts) {
+      BrokerRegistration broker,
+      List<Observation> peers,
+      boolean hasLiveSuccessor,
+      HostTimeouts hostTimeouts) {
     UUID incarnationId = broker.incarnationId();
     List<Observation> controllers = standbys.collectObservations(incarnationId);
     // A standby gets few heartbeats, so the timeout runs from when this controller expected one.
@@ -223,8 +255,7 @@ final class FailureDetector {
         controllers,
         peers,
         crashDetector.hasRefused(incarnationId),
-        broker.state() == State.SHUTTING_DOWN
-            || (!isAlive(broker) && table.hasLiveSuccessor(broker)),
+        broker.state() == State.SHUTTING_DOWN || (hasLiveSuccessor && !isAlive(broker)),
         Math.max(
             table.getSessionTimeoutNanos(incarnationId),
             hostTimeouts.getTimeoutNanos(broker.internalEndpoint().host())),

@@ -9,8 +9,8 @@ import java.util.Set;
  * The brokers to fence and to unfence in one batch.
  *
  * @param recoveredBrokers fenced brokers that are healthy and have applied their fencing
- * @param suspectedBrokerIds unfenced brokers that are not healthy but have not failed yet. They
- *     should not become leaders where there is a choice.
+ * @param suspectedBrokerIds unfenced brokers that are not healthy. They should not become leaders
+ *     where there is a choice.
  * @param survivorIdsByFailedId the peers that are known to have outlived each failed broker
  */
 public record FencingDecision(
@@ -25,10 +25,6 @@ public record FencingDecision(
    * @param reason for the operator's log
    */
   public record Failure(BrokerRegistration broker, long walPosition, String reason) {}
-
-  FencingDecision withSurvivors(Map<Integer, Set<Integer>> survivorIds) {
-    return new FencingDecision(failures, recoveredBrokers, suspectedBrokerIds, survivorIds);
-  }
 
   boolean isEmpty() {
     return failures.isEmpty() && recoveredBrokers.isEmpty();

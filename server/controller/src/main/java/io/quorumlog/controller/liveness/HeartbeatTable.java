@@ -7,7 +7,11 @@ import io.quorumlog.controllerclient.message.Observation.Status;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.runtime.PauseAwareClock;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -187,29 +191,44 @@ final class HeartbeatTable {
         .anyMatch(entry -> observeEntry(entry).status() == Status.ALIVE);
   }
 
-  /** Returns whether another process with the id of {@code broker} is observed alive here. */
-  boolean hasLiveSuccessor(BrokerRegistration broker) {
+  /** Returns the ids of the brokers for which an unregistered process is observed alive here. */
+  IntSet findIdsWithLiveSuccessor(ClusterImage image) {
+    IntSet brokerIds = new IntOpenHashSet();
+    long nowNanos = clock.getNanos();
     for (Entry entry : entries.values()) {
-      if (entry.heartbeat.brokerId() == broker.brokerId()
-          && !entry.heartbeat.incarnationId().equals(broker.incarnationId())
-          && observeEntry(entry).status() == Status.ALIVE) {
-        return true;
+      if (getStatus(entry, nowNanos) == Status.ALIVE && !isRegistered(entry, image)) {
+        brokerIds.add(entry.heartbeat.brokerId());
       }
     }
-    return false;
+    return brokerIds;
+  }
+
+  /**
+   * Returns those of {@code brokers} that this controller does not observe alive, or that report a
+   * stall. Nearly all are healthy, so an evaluation visits the others only here.
+   */
+  List<BrokerRegistration> listUnhealthyBrokers(List<BrokerRegistration> brokers) {
+    List<BrokerRegistration> unhealthyBrokers = new ArrayList<>();
+    long nowNanos = clock.getNanos();
+    for (BrokerRegistration broker : brokers) {
+      Entry entry = entries.get(broker.incarnationId());
+      if (entry == null
+          || entry.heartbeat.stalled()
+          || getStatus(entry, nowNanos) != Status.ALIVE) {
+        unhealthyBrokers.add(broker);
+      }
+    }
+    return unhealthyBrokers;
   }
 
   /** Forgets the processes that are neither connected nor registered in {@code image}. */
   void removeStaleEntries(ClusterImage image) {
-    entries
-        .values()
-        .removeIf(
-            entry -> {
-              BrokerRegistration broker = image.getBroker(entry.heartbeat.brokerId());
-              return entry.connectionCount == 0
-                  && (broker == null
-                      || !broker.incarnationId().equals(entry.heartbeat.incarnationId()));
-            });
+    entries.values().removeIf(entry -> entry.connectionCount == 0 && !isRegistered(entry, image));
+  }
+
+  private static boolean isRegistered(Entry entry, ClusterImage image) {
+    BrokerRegistration broker = image.getBroker(entry.heartbeat.brokerId());
+    return broker != null && broker.incarnationId().equals(entry.heartbeat.incarnationId());
   }
 
   private Entry getOrCreateEntry(Heartbeat heartbeat) {
@@ -218,11 +237,14 @@ final class HeartbeatTable {
   }
 
   private Observation observeEntry(Entry entry) {
-    long silenceNanos = clock.getNanos() - entry.directArrivalNanos;
+    long nowNanos = clock.getNanos();
+    return new Observation(getStatus(entry, nowNanos), nowNanos - entry.directArrivalNanos);
+  }
+
+  private Status getStatus(Entry entry, long nowNanos) {
     if (entry.connectionCount == 0) {
-      return new Observation(Status.DISCONNECTED, silenceNanos);
+      return Status.DISCONNECTED;
     }
-    boolean isLate = clock.hasElapsed(entry.dueNanos, timeouts.getSuspicionNanos());
-    return new Observation(isLate ? Status.SILENT : Status.ALIVE, silenceNanos);
+    return nowNanos - entry.dueNanos > timeouts.getSuspicionNanos() ? Status.SILENT : Status.ALIVE;
   }
 }

@@ -5,7 +5,6 @@ import io.quorumlog.common.DelayHistory;
 import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
 import io.quorumlog.metadata.BrokerRegistration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -25,14 +24,16 @@ final class HostTimeouts {
 
   private final HeartbeatTable table;
   private final LivenessTimeouts timeouts;
-  private final Collection<BrokerRegistration> brokers;
+  private final Map<String, List<BrokerRegistration>> brokersByHost;
   private final Map<String, Long> timeoutNanosByHost = new HashMap<>();
 
   HostTimeouts(
-      HeartbeatTable table, LivenessTimeouts timeouts, Collection<BrokerRegistration> brokers) {
+      HeartbeatTable table,
+      LivenessTimeouts timeouts,
+      Map<String, List<BrokerRegistration>> brokersByHost) {
     this.table = table;
     this.timeouts = timeouts;
-    this.brokers = brokers;
+    this.brokersByHost = brokersByHost;
   }
 
   /** Returns the timeout that a quarter of the running brokers of {@code host} need, or 0. */
@@ -48,12 +49,10 @@ final class HostTimeouts {
   private long computeTimeoutNanos(String host) {
     List<Long> pauseTimeoutsNanos = new ArrayList<>();
     List<Long> workTimeoutsNanos = new ArrayList<>();
-    for (BrokerRegistration broker : brokers) {
+    for (BrokerRegistration broker : brokersByHost.getOrDefault(host, List.of())) {
       UUID incarnationId = broker.incarnationId();
       Heartbeat heartbeat = table.getHeartbeat(incarnationId);
-      if (heartbeat != null
-          && broker.internalEndpoint().host().equals(host)
-          && table.getOverdueNanos(incarnationId) < timeouts.maxSessionNanos()) {
+      if (heartbeat != null && table.getOverdueNanos(incarnationId) < timeouts.maxSessionNanos()) {
         long ownNanos = table.getSessionTimeoutNanos(incarnationId);
         pauseTimeoutsNanos.add(
             Math.min(ownNanos, AdaptiveTimeout.STARVED_TIMEOUT_FACTOR * timeouts.sessionNanos()));

@@ -7,6 +7,7 @@ import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.controllerclient.message.ProbeRequest;
 import io.quorumlog.controllerclient.message.RelayRequest;
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.runtime.EventLoop;
@@ -15,10 +16,12 @@ import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.runtime.Service;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class LivenessMonitor {
   /** How long a metadata barrier waits for the decision on a disconnected broker. */
   private static final int CRASH_WAIT_TICK_COUNT = 4;
-
-  /** Second entries for this many brokers take about a tick (journal/time-at-full-size.md). */
-  private static final int FAILURES_PER_HOLD_TICK = 8;
-
-  private static final int MAX_HOLD_TICK_COUNT = 8;
 
   /** The period, of 30 s by default, after which a connection without frames is closed. */
   private static final int TICKS_PER_CLEANUP = 1200;
@@ -64,9 +62,15 @@ public final class LivenessMonitor {
   private final FailureDetector detector;
   private final SilentBrokers silentBrokers;
   private final SurvivalCheck survivalCheck;
+  private final FencingHold hold;
+  private final EntryPacer unfencingPacer;
   private final ProbeRouter probeRouter;
   private final LoopWatchdog watchdog;
   private final List<Runnable> crashWaiters = new ArrayList<>();
+
+  /** The processes that the decision in flight fences. */
+  private final Set<UUID> submittedIds = new HashSet<>();
+
   private Map<Integer, Endpoint> otherVoters = Map.of();
   private volatile long oldestRequestNanos = Long.MAX_VALUE;
   private int leaderEpoch;
@@ -76,11 +80,6 @@ public final class LivenessMonitor {
   private long tickCount;
   private long lastDisconnectNanos = PauseAwareClock.NEVER;
   private long firstWaiterNanos = PauseAwareClock.NEVER;
-
-  private long lastFencingNanos = PauseAwareClock.NEVER;
-
-  /** Since when the failures that are already decided wait for others, and for echoes. */
-  private long holdStartNanos = PauseAwareClock.NEVER;
 
   public LivenessMonitor(
       EventLoop loop,
@@ -105,6 +104,10 @@ public final class LivenessMonitor {
     this.detector = new FailureDetector(clock, timeouts, table, standbys, crashDetector, image);
     this.silentBrokers = new SilentBrokers(table, standbys);
     this.survivalCheck = new SurvivalCheck(loop, table, server, getCrashWaitNanos());
+    this.hold =
+        new FencingHold(
+            loop, clock, survivalCheck, timeouts.getTickNanos(), this::scheduleEvaluation);
+    this.unfencingPacer = new EntryPacer(loop, this::scheduleEvaluation);
     this.probeRouter = new ProbeRouter(loop, table, standbys);
     this.watchdog = new LoopWatchdog(loop, controllerLoop, clock, timeouts.controllerStallNanos());
 
@@ -163,7 +166,8 @@ public final class LivenessMonitor {
           leaderEpoch = newLeaderEpoch;
           isActive = leaderId == nodeId;
           isDecisionInFlight = false;
-          holdStartNanos = PauseAwareClock.NEVER;
+          submittedIds.clear();
+          hold.clearFailures();
           server.setLeader(newLeaderEpoch, leaderId, isActive);
           standbys.closeConnections();
           crashDetector.setDisconnectedBrokers(List.of());
@@ -240,7 +244,7 @@ public final class LivenessMonitor {
     long backlogStartNanos = Math.min(oldestRequestNanos, watchdog.getProbeStartNanos());
     server.setBacklogNanos(Math.max(0, loop.getNanos() - backlogStartNanos));
     if (!isActive) {
-      detector.observeFleet();
+      detector.observeFleet(detector.listUnhealthyBrokers());
       releaseWaiters();
       return;
     }
@@ -279,17 +283,19 @@ public final class LivenessMonitor {
   }
 
   private void evaluateBrokers() {
-    List<BrokerRegistration> disconnectedBrokers =
-        detector.getUnfencedBrokers().stream()
-            .filter(
-                broker ->
-                    table.observeProcess(broker.incarnationId()).status() == Status.DISCONNECTED)
-            .toList();
-    crashDetector.setDisconnectedBrokers(disconnectedBrokers);
-    if (holdStartNanos == PauseAwareClock.NEVER) {
-      // During a hold, this would discard the echoes that it has waited for.
-      survivalCheck.removeExpiredRounds();
+    List<BrokerRegistration> unhealthyBrokers = detector.listUnhealthyBrokers();
+    List<BrokerRegistration> suspectedBrokers = new ArrayList<>();
+    List<BrokerRegistration> disconnectedBrokers = new ArrayList<>();
+    for (BrokerRegistration broker : unhealthyBrokers) {
+      if (broker.state() != State.FENCED && !submittedIds.contains(broker.incarnationId())) {
+        suspectedBrokers.add(broker);
+        if (table.observeProcess(broker.incarnationId()).status() == Status.DISCONNECTED) {
+          disconnectedBrokers.add(broker);
+        }
+      }
     }
+    crashDetector.setDisconnectedBrokers(disconnectedBrokers);
+    survivalCheck.removeExpiredRounds(hold::containsProcess);
     if (hasRecentDisconnect()) {
       // The echoes then travel while the port is probed.
       survivalCheck.startRounds(disconnectedBrokers, detector.getImage());
@@ -299,78 +305,59 @@ public final class LivenessMonitor {
         survivalCheck.endRound(broker.incarnationId());
       }
     }
-    standbys.sendQueries(detector.getImage());
-    boolean isSettled = !isDecisionInFlight && decideBatch();
+    standbys.sendQueries(unhealthyBrokers);
+    detector.observeFleet(unhealthyBrokers);
+    boolean isSettled =
+        decideBatch(detector.evaluateBrokers(suspectedBrokers, getCrashWaitNanos()));
     if (isSettled || clock.hasElapsed(firstWaiterNanos, getCrashWaitNanos())) {
       releaseWaiters();
     }
   }
 
-  /** Returns whether every broker that has just disconnected is decided. */
-  private boolean decideBatch() {
-    FailureDetector.Evaluation evaluation = detector.evaluateBrokers(getCrashWaitNanos());
+  /**
+   * Returns whether every broker that has just disconnected is decided. Failures that follow a
+   * decision in flight collect their echoes meanwhile.
+   */
+  private boolean decideBatch(FailureDetector.Evaluation evaluation) {
     FencingDecision decision = evaluation.decision();
-    if (decision.failures().isEmpty()) {
-      holdStartNanos = PauseAwareClock.NEVER;
-    } else if (holdBatch(
-        decision.failures().size(), awaitEchoes(decision) || evaluation.awaitsReports())) {
-      return false;
-    }
-    if (!decision.isEmpty()) {
-      submitDecision(addSurvivors(decision));
-    }
-    return !evaluation.awaitsReports();
-  }
-
-  /** Requests the echoes that {@code decision} needs, and returns whether any are due. */
-  private boolean awaitEchoes(FencingDecision decision) {
+    ClusterImage image = detector.getImage();
     List<BrokerRegistration> failedBrokers = new ArrayList<>();
     for (FencingDecision.Failure failure : decision.failures()) {
       failedBrokers.add(failure.broker());
     }
-    survivalCheck.startRounds(failedBrokers, detector.getImage());
-    for (BrokerRegistration broker : failedBrokers) {
-      if (survivalCheck.awaitsEcho(broker, detector.getImage())) {
-        return true;
-      }
+    survivalCheck.startRounds(failedBrokers, image);
+    hold.setFailures(decision.failures(), submittedIds.size());
+    if (isDecisionInFlight) {
+      return false;
     }
-    return false;
+    List<FencingDecision.Failure> dueFailures =
+        hold.takeDueFailures(evaluation.awaitsReports(), image);
+    if (!dueFailures.isEmpty()) {
+      submitDecision(selectFailures(decision, dueFailures));
+    } else if (hold.isEmpty() && !decision.isEmpty() && !unfencingPacer.deferEntry()) {
+      unfencingPacer.recordEntry(image);
+      submitDecision(decision);
+    }
+    return hold.isEmpty() && !evaluation.awaitsReports();
   }
 
-  private FencingDecision addSurvivors(FencingDecision decision) {
+  /** Restricts {@code decision} to {@code dueFailures}, and adds the peers that outlived them. */
+  private FencingDecision selectFailures(
+      FencingDecision decision, List<FencingDecision.Failure> dueFailures) {
     Map<Integer, Set<Integer>> survivorIds = new HashMap<>();
-    for (FencingDecision.Failure failure : decision.failures()) {
+    for (FencingDecision.Failure failure : dueFailures) {
       survivorIds.put(
           failure.broker().brokerId(),
           survivalCheck.findSurvivorIds(failure.broker(), detector.getImage()));
       survivalCheck.endRound(failure.broker().incarnationId());
+      submittedIds.add(failure.broker().incarnationId());
     }
-    return decision.withSurvivors(survivorIds);
-  }
-
-  /**
-   * Returns whether a batch of failures should wait, so that the brokers of one machine or rack
-   * share it. Batches are half a tick apart. Missing reports and echoes are awaited for one tick,
-   * and for longer if the batch is large, because its second entries would be too.
-   */
-  private boolean holdBatch(int failureCount, boolean awaitsReports) {
-    long nowNanos = clock.getNanos();
-    long nextBatchNanos = lastFencingNanos + timeouts.getTickNanos() / 2;
-    if (holdStartNanos == PauseAwareClock.NEVER) {
-      holdStartNanos = nowNanos;
-      loop.schedule(timeouts.getTickNanos(), this::scheduleEvaluation);
-      if (nowNanos < nextBatchNanos) {
-        loop.schedule(nextBatchNanos - nowNanos, this::scheduleEvaluation);
-      }
+    // A failure that is still held, or belongs to a later batch, must not become a leader either.
+    Set<Integer> suspectedIds = new HashSet<>(decision.suspectedBrokerIds());
+    for (FencingDecision.Failure failure : decision.failures()) {
+      suspectedIds.add(failure.broker().brokerId());
     }
-    int tickCount = Math.min(1 + failureCount / FAILURES_PER_HOLD_TICK, MAX_HOLD_TICK_COUNT);
-    if (nowNanos < nextBatchNanos
-        || (awaitsReports && nowNanos - holdStartNanos < tickCount * timeouts.getTickNanos())) {
-      return true;
-    }
-    holdStartNanos = PauseAwareClock.NEVER;
-    lastFencingNanos = nowNanos;
-    return false;
+    return new FencingDecision(dueFailures, decision.recoveredBrokers(), suspectedIds, survivorIds);
   }
 
   private void submitDecision(FencingDecision decision) {
@@ -380,6 +367,7 @@ public final class LivenessMonitor {
         () -> {
           if (leaderEpoch == decisionEpoch) {
             isDecisionInFlight = false;
+            submittedIds.clear();
             scheduleEvaluation();
           }
         };
@@ -416,7 +404,7 @@ public final class LivenessMonitor {
 
     @Override
     public void handleEcho() {
-      if (holdStartNanos != PauseAwareClock.NEVER) {
+      if (!hold.isEmpty() && !isDecisionInFlight) {
         scheduleEvaluation();
       }
     }

@@ -4,13 +4,16 @@ import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.LivenessMessage;
 import io.quorumlog.controllerclient.message.Observation;
+import io.quorumlog.controllerclient.message.Observation.Status;
 import io.quorumlog.controllerclient.message.StandbyReport;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.runtime.Service;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -108,9 +111,34 @@ final class StandbyLink implements ConnectionHandler {
 
   @Override
   public void handleFrame(ByteBuf frame) {
-    report = StandbyReport.CODEC.decodeFully(frame);
+    report = keepDisconnections(StandbyReport.CODEC.decodeFully(frame));
     unansweredSinceNanos = report.queryNanos() == queryNanos ? PauseAwareClock.NEVER : queryNanos;
     reportListener.accept(report);
+  }
+
+  /**
+   * A standby reports a closed connection as {@link Status#UNCONNECTED} after a short time, because
+   * it cannot tell an old close from one that belongs to the suspicion. A close that it has
+   * reported during the suspicion stays evidence, so that a late peer or echo does not undo a
+   * decision.
+   */
+  private StandbyReport keepDisconnections(StandbyReport next) {
+    if (report == null) {
+      return next;
+    }
+    Map<UUID, Observation> observations = new HashMap<>();
+    for (Map.Entry<UUID, Observation> entry : next.observations().entrySet()) {
+      Observation observation = entry.getValue();
+      Observation previous = report.observations().get(entry.getKey());
+      boolean wasDisconnected = previous != null && previous.status() == Status.DISCONNECTED;
+      observations.put(
+          entry.getKey(),
+          wasDisconnected && observation.status() == Status.UNCONNECTED
+              ? new Observation(Status.DISCONNECTED, observation.silenceNanos())
+              : observation);
+    }
+    return new StandbyReport(
+        next.queryNanos(), observations, next.heartbeats(), next.maxHeapBytes());
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.Observation.Status;
 import io.quorumlog.controllerclient.message.StandbyReport;
 import io.quorumlog.metadata.BrokerRegistration;
-import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.PauseAwareClock;
 import java.util.ArrayList;
@@ -69,11 +68,11 @@ final class Standbys {
     links.forEach(StandbyLink::closeConnection);
   }
 
-  /** Asks about every registered broker that is not observed alive here. */
-  void sendQueries(ClusterImage image) {
+  /** Asks about those of {@code brokers} that are not observed alive here. */
+  void sendQueries(List<BrokerRegistration> brokers) {
     Set<UUID> incarnationIds = new LinkedHashSet<>();
     boolean hasSuspect = false;
-    for (BrokerRegistration broker : image.getBrokers()) {
+    for (BrokerRegistration broker : brokers) {
       if (table.observeProcess(broker.incarnationId()).status() != Status.ALIVE) {
         incarnationIds.add(broker.incarnationId());
         hasSuspect |= broker.state() != BrokerRegistration.State.FENCED;

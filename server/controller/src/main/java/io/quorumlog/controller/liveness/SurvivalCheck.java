@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * Finds the peers that have outlived a failed broker, by a nonce that they echo. Its fencing can
@@ -37,9 +38,15 @@ final class SurvivalCheck {
     this.maxAgeNanos = maxAgeNanos;
   }
 
-  void removeExpiredRounds() {
+  /** The round of a process that {@code hasFailed} selects stays valid until its fencing. */
+  void removeExpiredRounds(Predicate<UUID> hasFailed) {
     long nowNanos = loop.getNanos();
-    roundsByIncarnationId.values().removeIf(round -> nowNanos - round.startNanos() > maxAgeNanos);
+    roundsByIncarnationId
+        .entrySet()
+        .removeIf(
+            round ->
+                nowNanos - round.getValue().startNanos() > maxAgeNanos
+                    && !hasFailed.test(round.getKey()));
   }
 
   /** Sends a nonce to the peers of those of {@code suspects} that have no valid one. */
@@ -88,17 +95,25 @@ final class SurvivalCheck {
     return survivorIds;
   }
 
-  /** Returns whether a peer of {@code suspect} that appears to be alive has yet to echo. */
-  boolean awaitsEcho(BrokerRegistration suspect, ClusterImage image) {
+  /**
+   * Returns whether a peer of {@code suspect} has yet to echo, and either appears to be alive, or
+   * is silent and selected by {@code isAwaitedIfSilent}.
+   */
+  boolean awaitsEcho(
+      BrokerRegistration suspect,
+      ClusterImage image,
+      Predicate<BrokerRegistration> isAwaitedIfSilent) {
     Round round = roundsByIncarnationId.get(suspect.incarnationId());
     if (round == null) {
       return false;
     }
     for (int brokerId : round.peerIds()) {
       BrokerRegistration peer = image.getBroker(brokerId);
-      if (peer != null
-          && table.observeProcess(peer.incarnationId()).status() == Status.ALIVE
-          && !server.hasEchoed(peer.incarnationId(), round.nonce())) {
+      if (peer == null || server.hasEchoed(peer.incarnationId(), round.nonce())) {
+        continue;
+      }
+      Status status = table.observeProcess(peer.incarnationId()).status();
+      if (status == Status.ALIVE || (status == Status.SILENT && isAwaitedIfSilent.test(peer))) {
         return true;
       }
     }

@@ -138,7 +138,8 @@ public final class StateMachineDriver implements CommitListener {
 
   private void applySlice() {
     long sliceBytes = 0;
-    while (sliceBytes < SLICE_BYTES && !unappliedEntries.isEmpty()) {
+    while (!unappliedEntries.isEmpty()
+        && (sliceBytes < SLICE_BYTES || stateMachine.prioritizesEntries())) {
       sliceBytes += unappliedEntries.getFirst().getSizeBytes();
       applyNextEntry();
     }

@@ -98,6 +98,38 @@ class SingleEntryFailoverTest {
     assertThat(state.elrMask()).isZero();
   }
 
+  /** The standbys report the closed connections as recent for only 75 ms. */
+  @Test
+  void fencesCrashedBrokerOnFirstReportOfLostLinkEvenIfThatIsLate() {
+    scenario.simulator.runFor(Duration.ofSeconds(4));
+    scenario.getMachine(2).stallEventLoop("broker", Duration.ofMillis(100));
+    scenario.getMachine(3).stallEventLoop("broker", Duration.ofSeconds(1));
+
+    scenario.getMachine(1).crash();
+
+    scenario.simulator.waitUntil(
+        "broker 1 is fenced", Duration.ofMillis(150), () -> scenario.cluster.isFenced(1));
+  }
+
+  @Test
+  void fencesOtherCrashedBrokersWhileOneWaitsForLateEcho() {
+    var fleet = new Scenario(Scenario.createBuilder().brokerCount(100));
+    fleet.produceValues("a");
+    fleet.network.delayService(
+        fleet.getMachine(2),
+        fleet.waitForActiveController().getMachine(),
+        Service.HEARTBEAT,
+        Duration.ofMillis(120));
+
+    fleet.getMachine(1).crash();
+    IntStream.rangeClosed(62, 100).forEach(brokerId -> fleet.getMachine(brokerId).crash());
+    fleet.simulator.runFor(Duration.ofMillis(50));
+
+    assertThat(fleet.cluster.isFenced(1)).isFalse();
+    assertThat(IntStream.rangeClosed(62, 100).filter(fleet.cluster::isFenced))
+        .hasSizeGreaterThan(30);
+  }
+
   private PartitionState waitForFencedState() {
     scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
     return scenario.getState();
