@@ -71,11 +71,12 @@ public final class ClusterImages {
       for (int index = 0; index < ((ColumnarTopic) topic).getChunkCount(); index++) {
         PartitionChunk previousChunk = ColumnarTopic.findChunk(previousTopic, index);
         PartitionChunk chunk = ColumnarTopic.findChunk(topic, index);
-        changedPartitions.addRows(
-            topic.getId(),
-            index,
-            chunk.findChangedRows(previousChunk)
-                & ((ColumnarImage) image).brokerIndex.findCoveredRows(previousChunk, chunk));
+        long coveredMask =
+            ((ColumnarImage) image).brokerIndex.findCoveredRows(previousChunk, chunk);
+        if (coveredMask != 0) {
+          changedPartitions.addRows(
+              topic.getId(), index, coveredMask & chunk.findChangedRows(previousChunk));
+        }
       }
       if (previousTopic != null && !previousTopic.getConfig().equals(topic.getConfig())) {
         reconfiguredTopicIds.add(topic.getId());

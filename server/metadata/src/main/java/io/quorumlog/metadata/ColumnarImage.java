@@ -5,9 +5,7 @@ import io.quorumlog.common.PartitionId;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnarImage implements ClusterImage {
   static final ColumnarImage EMPTY = createEmpty(BrokerPartitionIndex.EMPTY);
 
-  final SortedMap<Integer, BrokerRegistration> brokers;
+  final BrokerTable brokers;
   final TopicTable topics;
   final BrokerPartitionIndex brokerIndex;
   private final BrokerConfigs brokerConfigs;
@@ -44,7 +42,7 @@ final class ColumnarImage implements ClusterImage {
       CompletedRequests completedRequests,
       List<Endpoint> controllerEndpoints,
       ControllerTerms controllerTerms,
-      SortedMap<Integer, BrokerRegistration> brokers,
+      BrokerTable brokers,
       BrokerConfigs brokerConfigs,
       TopicTable topics,
       int partitionCount,
@@ -84,7 +82,7 @@ final class ColumnarImage implements ClusterImage {
         CompletedRequests.EMPTY,
         List.of(),
         ControllerTerms.EMPTY,
-        new TreeMap<>(),
+        BrokerTable.EMPTY,
         BrokerConfigs.EMPTY,
         TopicTable.EMPTY,
         0,
@@ -130,12 +128,12 @@ final class ColumnarImage implements ClusterImage {
 
   @Override
   public @Nullable BrokerRegistration getBroker(int brokerId) {
-    return brokers.get(brokerId);
+    return brokers.findBroker(brokerId);
   }
 
   @Override
   public Collection<BrokerRegistration> getBrokers() {
-    return Collections.unmodifiableCollection(brokers.values());
+    return brokers;
   }
 
   @Override

@@ -37,7 +37,11 @@ final class ImageEditor {
   private final long endOffset;
   private final TopicCollections topics;
 
-  private final SortedMap<Integer, @Nullable BrokerRegistration> editedBrokers = new TreeMap<>();
+  private final BrokerTable.Editor brokers;
+
+  /** The brokers that may have changed in more than their WAL positions. */
+  private final SortedSet<Integer> editedBrokerIds = new TreeSet<>();
+
   private final Map<UUID, TopicEdit> editedTopics = new LinkedHashMap<>();
   private final SortedMap<UUID, ColumnarTopic> deletedTopics = new TreeMap<>();
   private long lastBrokerEpoch;
@@ -72,6 +76,7 @@ final class ImageEditor {
     this.previous = previous;
     this.endOffset = endOffset;
     this.topics = new TopicCollections(previous);
+    this.brokers = new BrokerTable.Editor(previous.brokers);
     this.recoveryStates = previous.getRecoveryStates();
     this.slowBrokerIds = previous.getSlowBrokerIds();
     this.fullBrokerIds = previous.getFullBrokerIds();
@@ -98,7 +103,8 @@ final class ImageEditor {
     switch (record) {
       case RegisterBroker(BrokerRegistration registration) -> {
         markRunning(registration.brokerId());
-        editedBrokers.put(registration.brokerId(), registration);
+        brokers.putBroker(registration);
+        editedBrokerIds.add(registration.brokerId());
         lastBrokerEpoch = Math.max(lastBrokerEpoch, registration.brokerEpoch());
         completedRequests = completedRequests.removeBroker(registration.brokerId());
       }
@@ -106,7 +112,8 @@ final class ImageEditor {
         if (recordsHandovers()) {
           editHandovers().detachProcess(getBroker(brokerId));
         }
-        editedBrokers.put(getBroker(brokerId).brokerId(), null);
+        brokers.removeBroker(getBroker(brokerId).brokerId());
+        editedBrokerIds.add(brokerId);
         features = features.replaceBrokerRange(brokerId, null);
         completedRequests = completedRequests.removeBroker(brokerId);
       }
@@ -162,7 +169,7 @@ final class ImageEditor {
       case MetadataRecord.ReleaseTopicNames(List<String> names) ->
           editHandovers().releaseNames(names);
       case MetadataRecord.ConfirmBrokersStopped(List<Integer> brokerIds) ->
-          brokerIds.forEach(id -> editHandovers().markStopped(id, findBroker(id)));
+          brokerIds.forEach(id -> editHandovers().markStopped(id, brokers.findBroker(id)));
       case MetadataRecord.DetachProcess(int brokerId) ->
           editHandovers().detachProcess(getBroker(brokerId));
       case MetadataRecord.EndDetachedProcess(int brokerId) ->
@@ -246,7 +253,7 @@ final class ImageEditor {
             completedRequests,
             controllerEndpoints,
             controllerTerms,
-            buildBrokers(),
+            brokers.buildTable(),
             brokerConfigs,
             recoveryStates,
             slowBrokerIds,
@@ -305,24 +312,14 @@ final class ImageEditor {
 
   private List<Integer> listChangedBrokerIds() {
     List<Integer> brokerIds = new ArrayList<>();
-    for (var entry : editedBrokers.entrySet()) {
-      if (!BrokerRegistration.areEquivalent(entry.getValue(), previous.getBroker(entry.getKey()))
-          || slowBrokerIds.contains(entry.getKey())
-              != previous.getSlowBrokerIds().contains(entry.getKey())) {
-        brokerIds.add(entry.getKey());
+    for (int brokerId : editedBrokerIds) {
+      if (!BrokerRegistration.areEquivalent(
+              brokers.findBroker(brokerId), previous.getBroker(brokerId))
+          || slowBrokerIds.contains(brokerId) != previous.getSlowBrokerIds().contains(brokerId)) {
+        brokerIds.add(brokerId);
       }
     }
     return Collections.unmodifiableList(brokerIds);
-  }
-
-  private SortedMap<Integer, BrokerRegistration> buildBrokers() {
-    if (editedBrokers.isEmpty()) {
-      return previous.brokers;
-    }
-    SortedMap<Integer, BrokerRegistration> brokers = new TreeMap<>(previous.brokers);
-    editedBrokers.forEach(
-        (brokerId, registration) -> brokers.compute(brokerId, (_, _) -> registration));
-    return brokers;
   }
 
   private boolean recordsHandovers() {
@@ -352,14 +349,8 @@ final class ImageEditor {
     return handovers;
   }
 
-  private @Nullable BrokerRegistration findBroker(int brokerId) {
-    return editedBrokers.containsKey(brokerId)
-        ? editedBrokers.get(brokerId)
-        : previous.getBroker(brokerId);
-  }
-
   private BrokerRegistration getBroker(int brokerId) {
-    BrokerRegistration broker = findBroker(brokerId);
+    BrokerRegistration broker = brokers.findBroker(brokerId);
     if (broker == null) {
       throw createViolation("names unregistered brokerId=" + brokerId);
     }
@@ -371,26 +362,20 @@ final class ImageEditor {
     if (change.state() != BrokerRegistration.State.FENCED) {
       markRunning(broker.brokerId());
     }
-    editedBrokers.put(
-        broker.brokerId(),
+    editedBrokerIds.add(broker.brokerId());
+    brokers.putBroker(
         broker.withMutablePart(change.state(), change.walPosition(), change.rolledBack()));
   }
 
   private void setWalPosition(int brokerId, long walPosition) {
     BrokerRegistration broker = getBroker(brokerId);
-    editedBrokers.put(
-        brokerId, broker.withMutablePart(broker.state(), walPosition, broker.rolledBack()));
+    brokers.putBroker(broker.withMutablePart(broker.state(), walPosition, broker.rolledBack()));
   }
 
   /** Marks the old and the new members as edited, so that the delta lists those that change. */
   private void setSlowBrokers(List<Integer> brokerIds) {
-    SortedSet<Integer> editedIds = new TreeSet<>(slowBrokerIds);
-    editedIds.addAll(brokerIds);
-    for (int brokerId : editedIds) {
-      if (!editedBrokers.containsKey(brokerId)) {
-        editedBrokers.put(brokerId, previous.getBroker(brokerId));
-      }
-    }
+    editedBrokerIds.addAll(slowBrokerIds);
+    editedBrokerIds.addAll(brokerIds);
     slowBrokerIds = new TreeSet<>(brokerIds);
   }
 

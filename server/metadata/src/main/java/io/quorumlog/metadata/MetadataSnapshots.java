@@ -15,8 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 
@@ -225,8 +223,8 @@ public final class MetadataSnapshots {
           "%d trailing bytes in the snapshot at endOffset=%d"
               .formatted(input.getRemainingByteCount(), endOffset));
     }
-    SortedMap<Integer, BrokerRegistration> brokers = new TreeMap<>();
-    header.brokers().forEach(broker -> brokers.put(broker.brokerId(), broker));
+    var brokers = new BrokerTable.Editor(BrokerTable.EMPTY);
+    header.brokers().forEach(brokers::putBroker);
     return topics.buildImage(
         endOffset,
         header.lastBrokerEpoch(),
@@ -234,7 +232,7 @@ public final class MetadataSnapshots {
         header.completedRequests(),
         header.controllerEndpoints(),
         header.controllerTerms(),
-        brokers,
+        brokers.buildTable(),
         brokerConfigs,
         RecoveryStates.EMPTY
             .replaceStates(header.recoveryStates())

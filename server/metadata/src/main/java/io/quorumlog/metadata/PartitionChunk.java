@@ -86,6 +86,20 @@ final class PartitionChunk {
         assignmentRowMasks, replicaStride, replicas, reassignments, leaderships, epochs.clone());
   }
 
+  /** Returns a copy in which {@code row} has {@code state}, whose replicas may differ. */
+  PartitionChunk withPartition(int row, PartitionState state) {
+    var builder = new Builder(epochs.clone());
+    for (long remainingMask = computeRowMask(getRowCount()) & ~(1L << row); remainingMask != 0; ) {
+      int firstRow = Long.numberOfTrailingZeros(remainingMask);
+      long rowMask = remainingMask & findEquivalentRows(firstRow);
+      builder.addRows(rowMask, getPartition(firstRow));
+      remainingMask &= ~rowMask;
+    }
+    builder.addRows(1L << row, state);
+    builder.setEpochs(row, state.leaderEpoch(), state.partitionEpoch());
+    return builder.buildChunk();
+  }
+
   int getRowCount() {
     return epochs.length / 2;
   }
@@ -290,9 +304,13 @@ final class PartitionChunk {
     private long[] leaderships = new long[0];
 
     Builder(int rowCount) {
-      assignments = new PartitionState[rowCount];
-      assignmentRowMasks = new long[rowCount];
-      epochs = new int[2 * rowCount];
+      this(new int[2 * rowCount]);
+    }
+
+    private Builder(int[] epochs) {
+      this.assignments = new PartitionState[epochs.length / 2];
+      this.assignmentRowMasks = new long[epochs.length / 2];
+      this.epochs = epochs;
     }
 
     /** Ignores the epochs of {@code state}. */

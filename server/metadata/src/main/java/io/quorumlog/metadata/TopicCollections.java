@@ -3,7 +3,6 @@ package io.quorumlog.metadata;
 import io.quorumlog.common.Endpoint;
 import java.util.BitSet;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.SortedSet;
 
 /** Keeps the topic table, the partition count and the broker index of a new image consistent. */
@@ -53,7 +52,7 @@ final class TopicCollections {
       CompletedRequests completedRequests,
       List<Endpoint> controllerEndpoints,
       ControllerTerms controllerTerms,
-      SortedMap<Integer, BrokerRegistration> brokers,
+      BrokerTable brokers,
       BrokerConfigs brokerConfigs,
       RecoveryStates recoveryStates,
       SortedSet<Integer> slowBrokerIds,

@@ -115,12 +115,8 @@ final class TopicEditor {
         computeNextState(
             getPartition(change), record.replicas(), record.reassignment(), change, epochRule);
     int chunkIndex = change.partitionIndex() / PartitionChunk.CAPACITY;
-    List<PartitionState> rows = new ArrayList<>();
-    for (int row = 0; row < getChunk(chunkIndex).getRowCount(); row++) {
-      rows.add(getChunk(chunkIndex).getPartition(row));
-    }
-    rows.set(change.partitionIndex() % PartitionChunk.CAPACITY, next);
-    setChunk(chunkIndex, PartitionChunk.createChunk(rows));
+    int row = change.partitionIndex() % PartitionChunk.CAPACITY;
+    setChunk(chunkIndex, getChunk(chunkIndex).withPartition(row, next));
   }
 
   /** Ends the use of this editor, whose arrays the result takes over. */
