@@ -11,6 +11,9 @@ public final class SimulatedClock {
   /** 2026-01-01T00:00:00Z. */
   public static final long START_WALL_CLOCK_MILLIS = 1_767_225_600_000L;
 
+  /** Bounds how late a timer expires that was set while the clock was slow. */
+  private static final long MAX_TIMER_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final EventQueue queue;
   private final long originNanos;
   private long anchorTrueNanos;
@@ -47,9 +50,14 @@ public final class SimulatedClock {
     adjustmentListener.run();
   }
 
-  /** Returns the true time until this clock reaches {@code deadlineNanos} at its current rate. */
+  /**
+   * Returns the true time until this clock reaches {@code deadlineNanos} at its current rate, or
+   * less if it is slow: it may resume its normal rate, so the caller must check again.
+   */
   long getTrueNanosUntil(long deadlineNanos) {
-    return (long) Math.ceil((deadlineNanos - getNanos()) / rate);
+    long remainingNanos = deadlineNanos - getNanos();
+    return Math.min(
+        (long) Math.ceil(remainingNanos / rate), Math.max(remainingNanos, MAX_TIMER_DELAY_NANOS));
   }
 
   private long getElapsedNanos() {

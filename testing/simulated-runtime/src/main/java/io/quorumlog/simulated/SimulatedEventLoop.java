@@ -256,7 +256,7 @@ public final class SimulatedEventLoop implements EventLoop, Network {
         return;
       }
       if (getNanos() < deadlineNanos) {
-        // The clock has slowed down since the timer was set.
+        // The clock is slow, or has been since the timer was set.
         queue.schedule(clock.getTrueNanosUntil(deadlineNanos), this::expire);
       } else {
         expiredTimers.add(this);

@@ -104,6 +104,19 @@ class NetworkFaultTest {
   }
 
   @Test
+  void firesTimerOfSlowClockThatHasResumedItsRate() {
+    client.getClock().setRate(0.05);
+    clientLoop.schedule(Duration.ofSeconds(5).toNanos(), () -> events.add("timer"));
+    simulator.runFor(Duration.ofSeconds(4));
+    client.getClock().setRate(1);
+
+    simulator.runFor(Duration.ofMillis(4700));
+    assertThat(events).isEmpty();
+    simulator.runFor(Duration.ofMillis(200));
+    assertThat(events).containsExactly("timer");
+  }
+
+  @Test
   void namesTheSeedAndTheConditionInATimeout() {
     assertThatThrownBy(() -> simulator.waitUntil("a frame has arrived", () -> !events.isEmpty()))
         .hasMessageContaining("seed 1")
