@@ -72,7 +72,7 @@ In the second run, half of the partitions had one replica until that broker had 
 ## What remains
 
 - A broker's cost still grows with the cluster: 15 MB of heap per million partitions, and 150 ms of CPU in cold code for a rack's fencing. That misses the goal of 1.2 times the cost among 48 brokers.
-- ISR proposals are sent and decided per partition.
+- ISR proposals were sent and decided per partition, [until 0.9.0](grouped-isr-proposals.md).
 - The balancer's plan is linear. With a million scattered partitions it took 2.5 s, of which about 40% was a scan of all brokers for each moving topic. That scan is now shared by an application's topics.
 - The suspected limits of groups did not reproduce. A broker with 30,000 groups served their offsets 2.4 s after its restart, where 28 s was once measured under heavy CPU steal.
   Metadata responses share their encoded brokers and topics. The effect of 8,000 restarting groups on other clients' p99 was not measured.

@@ -43,7 +43,7 @@ final class IsrProposalQueue {
    * rate at which all brokers together apply its kind of entry, and after a fencing it keeps that
    * entry behind the releases of ELRs. See journal/grouped-isr-proposals.md.
    */
-  private static final long LINGER_NANOS_PER_BROKER = TimeUnit.MICROSECONDS.toNanos(250);
+  private static final long LINGER_NANOS_PER_BROKER = TimeUnit.MICROSECONDS.toNanos(500);
 
   private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 

@@ -2,6 +2,7 @@ package io.quorumlog.replication.isr;
 
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controllerclient.IsrProposal;
+import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.Peers;
 import io.quorumlog.runtime.PauseAwareClock;
@@ -28,6 +29,8 @@ public final class IsrProposer {
   /** The leaders of the review in progress. */
   private final SequencedSet<PartitionLeader> dueLeaders = new LinkedHashSet<>();
 
+  private final ConfirmationDelay confirmationDelay = new ConfirmationDelay();
+  private boolean areConfirmationsDelayed;
   private boolean reviewScheduled;
   private boolean sliceScheduled;
   private boolean isBarrierPending;
@@ -41,6 +44,18 @@ public final class IsrProposer {
   public IsrProposer(ReplicationEnvironment environment, Peers peers) {
     this.peers = peers;
     this.environment = environment;
+  }
+
+  /** Called before the leaders apply {@code delta}. */
+  public void applyDelta(MetadataDelta delta) {
+    long nowNanos = environment.clock().getNanos();
+    confirmationDelay.applyDelta(delta, nowNanos);
+    areConfirmationsDelayed |= confirmationDelay.isActive(nowNanos);
+  }
+
+  /** See {@link ConfirmationDelay}. All leaders are reviewed when it ends. */
+  boolean areConfirmationsDelayed() {
+    return areConfirmationsDelayed;
   }
 
   /** Reviews {@code leader} when the monitor next runs, so that changes share a metadata batch. */
@@ -121,6 +136,10 @@ public final class IsrProposer {
     if (quorumReachable != (quorumReachableSinceNanos != PauseAwareClock.NEVER)) {
       quorumReachableSinceNanos =
           quorumReachable ? environment.clock().getNanos() : PauseAwareClock.NEVER;
+      peers.reviewAllLeaders();
+    }
+    if (areConfirmationsDelayed && !confirmationDelay.isActive(environment.clock().getNanos())) {
+      areConfirmationsDelayed = false;
       peers.reviewAllLeaders();
     }
     if (leadersToReview.isEmpty()) {

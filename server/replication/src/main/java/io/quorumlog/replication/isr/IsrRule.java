@@ -8,14 +8,13 @@ import io.quorumlog.replication.isr.PartitionLeader.TailState;
  * its components.
  *
  * @param isBelowMinimum see {@link IsrState#isBelowMinimum}
- * @param hasAllWalPositions whether a proposal of the current ISR would release its former members
  */
 record IsrRule(
     PartitionState state,
     int minIsr,
     int leaderBit,
     boolean isBelowMinimum,
-    boolean hasAllWalPositions,
+    Release release,
     Followers followers,
     LogCondition log,
     TailState tail,
@@ -64,6 +63,13 @@ record IsrRule(
     ALLOWED
   }
 
+  /** Whether the current ISR should be proposed, in order to release its former members. */
+  enum Release {
+    NOT_DUE,
+    NEEDS_WAL_POSITIONS,
+    ALLOWED
+  }
+
   /** What the leader does next. */
   enum Action {
     KEEP_ISR,
@@ -85,11 +91,6 @@ record IsrRule(
   /** See {@link IsrState#needsConfirmation}. */
   static boolean needsConfirmation(PartitionState state, boolean isBelowMinimum) {
     return state.elrMask() != 0 && (!isBelowMinimum || state.isMovingToSoleIsrMember());
-  }
-
-  /** See {@link IsrState#hasReleasableFormerMembers}. */
-  static boolean hasReleasableFormerMembers(PartitionState state, boolean isBelowMinimum) {
-    return state.getFormerMemberMask() != 0 && !isBelowMinimum;
   }
 
   Decision decideChange() {
@@ -139,7 +140,7 @@ record IsrRule(
   private boolean isChangeDue(int memberMask) {
     boolean retainsLeavingFollower = (memberMask & followers.leavingMask()) != 0;
     return memberMask != state.isrMask()
-        || hasReleasableFormerMembers(state, isBelowMinimum)
+        || release != Release.NOT_DUE
         || needsConfirmation(state, isBelowMinimum)
         || needsElection()
         || (log != LogCondition.INTACT && getFollowerMask() != 0)
@@ -156,7 +157,7 @@ record IsrRule(
       return new Decision(Action.PROPOSE, targetMask, false);
     }
     boolean startsBarrier = addsMember && expansion == Expansion.NEEDS_BARRIER;
-    return hasReleasableFormerMembers(state, isBelowMinimum) && hasAllWalPositions
+    return release == Release.ALLOWED
         ? new Decision(Action.PROPOSE, state.isrMask(), startsBarrier)
         : new Decision(Action.POSTPONE, 0, startsBarrier);
   }

@@ -8,6 +8,7 @@ import io.quorumlog.metadata.RecoveryState.CommitBound;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.isr.IsrRule.Gate;
 import io.quorumlog.replication.isr.IsrRule.LogCondition;
+import io.quorumlog.replication.isr.IsrRule.Release;
 import io.quorumlog.replication.isr.IsrRule.Silence;
 import io.quorumlog.replication.link.PeerHealth;
 import io.quorumlog.replication.link.PeerLink;
@@ -81,9 +82,11 @@ public final class IsrState {
     return IsrRule.needsConfirmation(state, isBelowMinimum());
   }
 
-  /** Returns whether an election would wait for replicas that a proposal can release. */
+  /** Returns whether an election would wait for replicas whose release is due. */
   public boolean hasReleasableFormerMembers() {
-    return IsrRule.hasReleasableFormerMembers(state, isBelowMinimum());
+    return state.getFormerMemberMask() != 0
+        && !isBelowMinimum()
+        && !proposer.areConfirmationsDelayed();
   }
 
   /** Returns whether the other ISR members reach the minimum, and hold at least two copies. */
@@ -197,12 +200,19 @@ public final class IsrState {
         minIsr,
         getLeaderBit(),
         isBelowMinimum(),
-        hasReleasableFormerMembers() && hasAllWalPositions(),
+        classifyRelease(),
         followers,
         classifyLog(),
         leader.getTailState(),
         classifyGate(),
         proposer.getExpansionState());
+  }
+
+  private Release classifyRelease() {
+    if (!hasReleasableFormerMembers()) {
+      return Release.NOT_DUE;
+    }
+    return hasAllWalPositions() ? Release.ALLOWED : Release.NEEDS_WAL_POSITIONS;
   }
 
   private LogCondition classifyLog() {

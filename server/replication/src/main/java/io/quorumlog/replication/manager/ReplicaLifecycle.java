@@ -64,6 +64,7 @@ final class ReplicaLifecycle {
     if (environment.session().getBrokerEpoch() != brokerEpoch) {
       changeRegistration(image);
     } else if (brokerEpoch != ControllerSession.UNREGISTERED) {
+      services.proposer().applyDelta(delta);
       delta.changedBrokerIds().forEach(peers::handleBrokerChange);
       for (UUID topicId : delta.deletedTopicIds()) {
         applyTopic(delta.previousImage().getTopic(topicId), image);

@@ -56,7 +56,7 @@ class IsrRuleTest {
             minIsr,
             /* leaderBit= */ 1,
             /* isBelowMinimum= */ Integer.bitCount(isrMask) < minIsr,
-            /* hasAllWalPositions= */ false,
+            IsrRule.Release.NOT_DUE,
             new IsrRule.Followers(leavingMask, leavingMask, leavingMask, joiningMask, silence),
             log,
             tail,

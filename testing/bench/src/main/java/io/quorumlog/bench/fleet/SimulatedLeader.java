@@ -12,6 +12,7 @@ import io.quorumlog.metadata.PartitionList;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.ReplicationConfig;
+import io.quorumlog.replication.isr.ConfirmationDelay;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.Timer;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class SimulatedLeader {
   private final SharedMetadataView metadata;
   private final ControllerSession session;
   private final ReplicationConfig config;
+  private final ConfirmationDelay confirmationDelay = new ConfirmationDelay();
 
   /** The partition epoch of each partition's last proposal that was not refused. */
   private final Map<PartitionId, Integer> proposedEpochs = new HashMap<>();
@@ -75,6 +77,7 @@ final class SimulatedLeader {
     this.session = session;
     brokerId = settings.get(NodeSettings.NODE_ID);
     config = ReplicationConfig.parseSettings(settings);
+    metadata.addListener(delta -> confirmationDelay.applyDelta(delta, loop.getNanos()));
   }
 
   /** Proposes what writes wait for, and the other changes when the monitor would next run. */
@@ -140,7 +143,9 @@ final class SimulatedLeader {
         || (state.elrMask() != 0 && !isBelowMinimum)
         || (joiningMask != 0 && (isBelowMinimum || scope == Scope.EXPANSIONS))) {
       addProposals(image, group, stayingMask | joiningMask, review);
-    } else if (hasFormerMembers && scope != Scope.URGENT_CHANGES) {
+    } else if (hasFormerMembers
+        && scope != Scope.URGENT_CHANGES
+        && !confirmationDelay.isActive(loop.getNanos())) {
       addProposals(image, group, state.isrMask(), review);
     } else {
       review.hasPostponedChange |= hasFormerMembers;
