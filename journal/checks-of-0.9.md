@@ -15,9 +15,9 @@ although each fix had passed its own test, its script and the seeds. Most regres
 
 ## Tests that became weaker
 
-- The simulated producer no longer gives a retry a new timestamp. That changed after three seeds failed, because a retry whose original is removed is now refused.
-  Some seeds should restamp again, with the sequence error as a permitted result.
-- No system test has a successful `kafka-transactions.sh abort`, because the old one aborted a live transaction.
+- The simulated producer stopped giving a retry a new timestamp. That changed after three seeds failed, because a retry whose original is removed is now refused.
+  The second producer of a compacted partition now restamps again, with the sequence error as a permitted result. 150 seeds had 8 such refusals.
+- No system test had a successful `kafka-transactions.sh abort`, because the old one aborted a live transaction. `RecoverCommandTest` now has one.
 - The older cases of `FollowerReadTest` run only as the Java client, and `TieredStorageTest` ignores all keys under `owner/`.
 
 ## Leads that were read and not run

@@ -19,8 +19,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +107,52 @@ class RecoverCommandTest {
     cluster.killNode(1);
     produceValue("fourth");
     assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("first", "third", "fourth");
+  }
+
+  @Test
+  void abortsTransactionWhoseMarkerAnElectionHasLost() throws Exception {
+    var partition = new TopicPartition("blocked", 0);
+    try (Admin admin = Clients.createAdmin(cluster);
+        var producer = Clients.createProducer(cluster, Map.of("transactional.id", "stuck"))) {
+      var topic =
+          new NewTopic(partition.topic(), Map.of(0, List.of(1, 2)))
+              .configs(Map.of("min.insync.replicas", "1"));
+      admin.createTopics(List.of(topic)).all().get();
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(partition.topic(), "aborted")).get();
+      cluster.killNode(2);
+      producer.abortTransaction();
+      Clients.waitUntil(
+          "the transaction is complete",
+          () ->
+              admin.describeTransactions(List.of("stuck")).description("stuck").get().state()
+                  == TransactionState.COMPLETE_ABORT);
+    }
+    cluster.killNode(1);
+    Directories.deleteRecursively(cluster.getDirectory().getDataDirectory(1));
+    startNodes(1, 2);
+    String server = cluster.getNode(3).getEndpoint().toString();
+    Clients.waitUntil(
+        "broker 2 is elected",
+        () -> {
+          Commands.runQuorumlog("confirm-stopped", "--bootstrap-server", server, 1);
+          return runRecover().output().contains("Every partition has a leader");
+        });
+    try (Admin admin = ConnectionOptions.connectTo(server)) {
+      assertThat(readStableOffset(admin, partition)).isZero();
+
+      Commands.runKafkaTool(
+              "",
+              "TransactionsCommand",
+              (Object[])
+                  "--bootstrap-server %s abort --topic blocked --partition 0 --start-offset 0"
+                      .formatted(server)
+                      .split(" ", -1))
+          .getSuccessfulOutput();
+
+      assertThat(readStableOffset(admin, partition)).isEqualTo(2);
+    }
   }
 
   @Test
@@ -212,6 +263,16 @@ class RecoverCommandTest {
       }
     }
     return files;
+  }
+
+  private static long readStableOffset(Admin admin, TopicPartition partition) throws Exception {
+    return admin
+        .listOffsets(
+            Map.of(partition, OffsetSpec.latest()),
+            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+        .partitionResult(partition)
+        .get()
+        .offset();
   }
 
   private void produceValue(String value) throws Exception {

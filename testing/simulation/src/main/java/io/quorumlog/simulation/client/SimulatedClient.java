@@ -50,6 +50,8 @@ public final class SimulatedClient {
   /** As in Java and librdkafka, the retry of an idempotent batch has its original timestamp. */
   private final Map<ProducerBatch, Long> timestampsByBatch = new HashMap<>();
 
+  private boolean restampsRetries;
+
   public SimulatedClient(
       Simulator simulator,
       History history,
@@ -76,13 +78,18 @@ public final class SimulatedClient {
     connections.announceSoftware(name, version);
   }
 
+  /** Gives each retry a new timestamp, as some clients other than Java and librdkafka do. */
+  public void restampRetries() {
+    restampsRetries = true;
+  }
+
   /** Reports the base offset. {@code retried} says whether {@code batch} has been sent before. */
   public void produceBatch(
       int brokerId, ProducerBatch batch, boolean retried, Consumer<Outcome<Long>> callback) {
     long nowMillis = loop.getWallClockMillis();
     MemoryRecords records =
         batch.encode(
-            batch.firstSequence() == null
+            batch.firstSequence() == null || restampsRetries
                 ? nowMillis
                 : timestampsByBatch.computeIfAbsent(batch, _ -> nowMillis));
     history.recordObservation(

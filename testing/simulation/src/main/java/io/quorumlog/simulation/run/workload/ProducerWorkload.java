@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 
 /**
@@ -26,6 +27,7 @@ final class ProducerWorkload extends Workload {
 
   private final TopicPartition partition;
   private final boolean idempotent;
+  private final boolean restampsRetries;
 
   /** 0 if every record has a key of its own. */
   private final int keyCount;
@@ -41,7 +43,8 @@ final class ProducerWorkload extends Workload {
         cluster,
         partition,
         idempotent,
-        0);
+        0,
+        /* mayRestampRetries= */ false);
   }
 
   private ProducerWorkload(
@@ -49,14 +52,19 @@ final class ProducerWorkload extends Workload {
       SimulatedCluster cluster,
       TopicPartition partition,
       boolean idempotent,
-      int keyCount) {
+      int keyCount,
+      boolean mayRestampRetries) {
     super(name, cluster);
     this.partition = partition;
     this.idempotent = idempotent;
     this.keyCount = keyCount;
     // Brokers answer the Java producer differently below the min ISR.
-    if (idempotent && partition.partition() % 2 == 1) {
+    boolean isJava = idempotent && partition.partition() % 2 == 1;
+    restampsRetries = mayRestampRetries && !isJava;
+    if (isJava) {
       client.announceSoftware("apache-kafka-java", "4.4.0");
+    } else if (restampsRetries) {
+      client.restampRetries();
     }
   }
 
@@ -68,7 +76,8 @@ final class ProducerWorkload extends Workload {
         cluster,
         partition,
         true,
-        keyCount);
+        keyCount,
+        /* mayRestampRetries= */ producerIndex > 0);
   }
 
   /** Returns the offset after an acknowledged batch, which is therefore committed. */
@@ -105,7 +114,7 @@ final class ProducerWorkload extends Workload {
           batch,
           retried,
           outcome -> {
-            if (outcome.isSuccess() || !idempotent) {
+            if (outcome.isSuccess() || !idempotent || (retried && isFinalRefusal(batch, outcome))) {
               unacknowledged.remove(batch);
             }
             if (outcome.isSuccess()) {
@@ -116,6 +125,16 @@ final class ProducerWorkload extends Workload {
             }
           });
     }
+  }
+
+  /**
+   * A retry with a new timestamp cannot be recognized once its original is removed. If the batch
+   * was not stored, its successors are refused too, and this producer makes no progress.
+   */
+  private boolean isFinalRefusal(ProducerBatch batch, Outcome<Long> outcome) {
+    return restampsRetries
+        && outcome.error() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER
+        && batch.equals(unacknowledged.getFirst());
   }
 
   private ProducerBatch createBatch() {
