@@ -3,6 +3,7 @@ package io.quorumlog.bench;
 import io.quorumlog.bench.fleet.SimulatedPlacement;
 import io.quorumlog.bench.workload.Workload;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -32,6 +34,7 @@ import org.apache.kafka.common.config.ConfigResource;
 /** Changes metadata in bulk through stock admin clients. */
 record MetadataLoad(String bootstrapServers, Workload workload) {
   private static final int CREATING_CLIENT_COUNT = 16;
+  private static final int ASSIGNING_CLIENT_COUNT = 3;
   private static final int CHANGING_CLIENT_COUNT = 64;
   private static final int TOPICS_PER_CREATION = 20;
   private static final int PARTITIONS_PER_REQUEST = 20_000;
@@ -69,22 +72,33 @@ record MetadataLoad(String bootstrapServers, Workload workload) {
   /** Creates {@code names} on the simulated brokers. */
   void createAssignedTopics(List<String> names, SimulatedPlacement placement)
       throws InterruptedException {
-    try (Admin admin = createAdmin()) {
-      for (List<String> batch :
-          splitNames(names, Math.max(1, PARTITIONS_PER_REQUEST / workload.partitionsPerTopic()))) {
-        List<NewTopic> topics = new ArrayList<>();
-        for (String name : batch) {
-          Map<Integer, List<Integer>> assignments = new HashMap<>();
-          for (int[] replicas :
-              placement.placeTopic(
-                  name, workload.partitionsPerTopic(), workload.replicationFactor())) {
-            assignments.put(assignments.size(), Arrays.stream(replicas).boxed().toList());
+    var batches =
+        new ArrayDeque<>(
+            splitNames(names, Math.max(1, PARTITIONS_PER_REQUEST / workload.partitionsPerTopic())));
+    runClients(
+        ASSIGNING_CLIENT_COUNT,
+        admin -> {
+          for (List<NewTopic> topics = placeNextBatch(batches, placement);
+              !topics.isEmpty();
+              topics = placeNextBatch(batches, placement)) {
+            admin.createTopics(topics).all().get();
           }
-          topics.add(new NewTopic(name, assignments));
-        }
-        TopicAdministrator.awaitResult("create topics", admin.createTopics(topics).all());
+        });
+  }
+
+  /** Returns no topics once {@code batches} is empty. */
+  private synchronized List<NewTopic> placeNextBatch(
+      Queue<List<String>> batches, SimulatedPlacement placement) {
+    List<NewTopic> topics = new ArrayList<>();
+    for (String name : batches.isEmpty() ? List.<String>of() : batches.remove()) {
+      Map<Integer, List<Integer>> assignments = new HashMap<>();
+      for (int[] replicas :
+          placement.placeTopic(name, workload.partitionsPerTopic(), workload.replicationFactor())) {
+        assignments.put(assignments.size(), Arrays.stream(replicas).boxed().toList());
       }
+      topics.add(new NewTopic(name, assignments));
     }
+    return topics;
   }
 
   /**

@@ -28,6 +28,9 @@ import java.util.stream.Collectors;
 public final class SimulatedFleet implements Closeable {
   public static final int RACK_COUNT = 3;
 
+  /** The id of an observer that never registers. */
+  private static final int READER_ID = 9_998;
+
   private record RunningBroker(EventLoop loop, SimulatedBroker broker) {}
 
   private record RunningRack(FleetProcess process, List<RunningBroker> brokers) {}
@@ -59,12 +62,28 @@ public final class SimulatedFleet implements Closeable {
       levels.setLevel(SystemRuntime.class.getPackageName(), "ERROR");
     }
     storage = new FleetProcess(secretFile);
+    if (!brokerIds.isEmpty()) {
+      startReader();
+    }
     storage.getRuntime().startLoops();
     for (int brokerId : brokerIds) {
       Disk disk = storage.getRuntime().getDisk().openDirectory(Integer.toString(brokerId));
       machinesByBrokerId.put(
           brokerId, new SimulatedMachine(brokerId, machinesByBrokerId.size(), RACK_COUNT, disk));
     }
+  }
+
+  /** The reader has a loop of its own, so the brokers' work delays no entry's first arrival. */
+  private void startReader() {
+    EventLoop loop = storage.getRuntime().createEventLoop("simulated-reader");
+    var machine = new SimulatedMachine(READER_ID, 0, RACK_COUNT, storage.getRuntime().getDisk());
+    var _ =
+        new SimulatedObserver(
+            loop,
+            createSettings(machine),
+            machine,
+            this,
+            new SharedMetadataView(metadata, loop, READER_ID));
   }
 
   public void startRack(int rackIndex) throws IOException {
@@ -91,7 +110,7 @@ public final class SimulatedFleet implements Closeable {
   }
 
   /**
-   * Lets every broker fetch the metadata. Until then only the first one does, which spares the
+   * Lets every broker fetch the metadata. Until then only the reader does, which spares the
    * set-up a copy of each registration and topic for each broker.
    */
   public void completeSetUp() {
@@ -155,7 +174,7 @@ public final class SimulatedFleet implements Closeable {
   }
 
   boolean isFetching(int brokerId) {
-    return isSetUp || brokerId == machinesByBrokerId.keySet().iterator().next();
+    return isSetUp || brokerId == READER_ID;
   }
 
   void countProposals(int partitionCount) {
