@@ -8,7 +8,8 @@ import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.protocol.load.LoadReport;
 import java.util.List;
-import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the administrative requests that brokers forward. Runs on the active controller's event
@@ -44,7 +45,7 @@ public interface AdminOperations {
    * Returns the records that start the replica repairs which are due, or none. Called periodically.
    */
   List<MetadataRecord> planRepairs(
-      ClusterImage image, Map<Integer, LoadReport> reportsByBrokerId, long nowNanos);
+      ClusterImage image, IntFunction<@Nullable LoadReport> reportsByBrokerId, long nowNanos);
 
   /** Returns the records that start those of the balancer's moves which are still valid. */
   List<MetadataRecord> planMoves(ClusterImage image, List<QueuedMove> moves);

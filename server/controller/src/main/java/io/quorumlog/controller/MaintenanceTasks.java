@@ -150,8 +150,7 @@ final class MaintenanceTasks {
     List<MetadataRecord> records =
         context
             .adminOperations()
-            .planRepairs(
-                pipeline.getImage(), context.loadReports().getLatestReports(), loop.getNanos());
+            .planRepairs(pipeline.getImage(), context.loadReports()::findReport, loop.getNanos());
     if (!records.isEmpty()) {
       context.runtime().countEvent("controller.repair_started");
       pipeline.appendRecords(records);

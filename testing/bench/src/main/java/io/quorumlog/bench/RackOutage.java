@@ -90,7 +90,8 @@ final class RackOutage {
   private record Stage(String name, Predicate<ClusterImage> condition) {}
 
   /**
-   * Samples when the first observer, and the last running broker, had the entry that ends each stage.
+   * Samples when the first observer, and the last running broker, had the entry that ends each
+   * stage.
    */
   private void measureStages(Start start, List<Stage> stages)
       throws InterruptedException, TimeoutException {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,7 +78,7 @@ final class ReplicaRepair {
       ClusterImage image,
       ReplicaPlacer placer,
       HeapAdmission heapAdmission,
-      Map<Integer, LoadReport> reportsByBrokerId,
+      IntFunction<@Nullable LoadReport> reportsByBrokerId,
       long nowNanos) {
     if (!isCheckDue(lastCheckNanos, nowNanos)) {
       return List.of();
@@ -152,7 +153,7 @@ final class ReplicaRepair {
       ClusterImage image,
       ReplicaPlacer placer,
       HeapAdmission heapAdmission,
-      Map<Integer, LoadReport> reportsByBrokerId,
+      IntFunction<@Nullable LoadReport> reportsByBrokerId,
       int brokerId) {
     List<PartitionId> partitionIds = new ArrayList<>();
     List<PartitionState> states = new ArrayList<>();

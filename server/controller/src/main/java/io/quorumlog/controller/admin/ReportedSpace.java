@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The partition sizes and free space of the brokers' load reports, for one repair. Only the reports
@@ -21,7 +23,7 @@ final class ReportedSpace implements CopySpace {
 
   private final ClusterImage image;
   private final ReplicaCapacity capacity;
-  private final Map<Integer, LoadReport> reportsByBrokerId;
+  private final IntFunction<@Nullable LoadReport> reportsByBrokerId;
   private final List<PartitionId> partitionIds;
   private final Map<Integer, Map<PartitionId, Long>> sizesByLeaderId = new HashMap<>();
   private final Map<Integer, Long> availableBytesByBrokerId = new HashMap<>();
@@ -29,7 +31,7 @@ final class ReportedSpace implements CopySpace {
   ReportedSpace(
       ClusterImage image,
       ReplicaCapacity capacity,
-      Map<Integer, LoadReport> reportsByBrokerId,
+      IntFunction<@Nullable LoadReport> reportsByBrokerId,
       List<PartitionId> partitionIds) {
     this.image = image;
     this.capacity = capacity;
@@ -54,7 +56,7 @@ final class ReportedSpace implements CopySpace {
   }
 
   private long computeAvailableBytes(int brokerId) {
-    LoadReport report = reportsByBrokerId.get(brokerId);
+    LoadReport report = reportsByBrokerId.apply(brokerId);
     if (report == null) {
       return UNKNOWN_BYTES;
     }
@@ -92,7 +94,7 @@ final class ReportedSpace implements CopySpace {
 
   private Map<PartitionId, Long> readSizes(int leaderId) {
     Map<PartitionId, Long> sizes = new HashMap<>();
-    LoadReport report = reportsByBrokerId.get(leaderId);
+    LoadReport report = reportsByBrokerId.apply(leaderId);
     if (report != null) {
       for (LoadReport.TopicTraffic topic : report.topics()) {
         for (int row = 0; row < topic.partitionIndexes().length; row++) {

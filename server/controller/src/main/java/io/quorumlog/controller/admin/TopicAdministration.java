@@ -53,6 +53,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -211,7 +212,7 @@ public final class TopicAdministration implements AdminOperations {
 
   @Override
   public List<MetadataRecord> planRepairs(
-      ClusterImage image, Map<Integer, LoadReport> reportsByBrokerId, long nowNanos) {
+      ClusterImage image, IntFunction<@Nullable LoadReport> reportsByBrokerId, long nowNanos) {
     return repair.planBatch(image, placer, heapAdmission, reportsByBrokerId, nowNanos);
   }
 

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +59,12 @@ public final class Balancer {
   /** The intervals after its start for which a broker short of CPU is still compiling its code. */
   private static final int WARM_UP_INTERVAL_COUNT = 24;
 
+  /** The intervals after a surge of traffic in which all brokers compile their code. */
+  private static final int SURGE_INTERVAL_COUNT = 12;
+
+  /** A plan takes about a microsecond per partition, so a larger cluster is planned less often. */
+  private static final int PLANNED_PARTITIONS_PER_INTERVAL = 250_000;
+
   private static final int MAX_MOVE_COUNT_PER_LATE_BROKER = 4;
 
   private static final int MAX_RECENT_CHANGE_COUNT = 200;
@@ -72,6 +79,7 @@ public final class Balancer {
 
   private final long settlingNanos;
   private final long warmUpNanos;
+  private final long surgeNanos;
 
   private final int minLoad;
   private final LoadHistory history = new LoadHistory();
@@ -84,6 +92,8 @@ public final class Balancer {
       new EnumMap<>(PlannedChange.Reason.class);
   private List<BrokerLocation> locations = List.of();
   private int blockedPlanCount;
+  private int skippedIntervalCount;
+  private long surgeEndNanos = Long.MIN_VALUE;
   private State state = State.WAITING;
   private String detail = "It has too few load reports.";
 
@@ -94,16 +104,32 @@ public final class Balancer {
     backlogNanos = LoadReport.getLifetimeNanos(settings);
     settlingNanos = SETTLING_INTERVAL_COUNT * intervalNanos;
     warmUpNanos = WARM_UP_INTERVAL_COUNT * intervalNanos;
+    surgeNanos = SURGE_INTERVAL_COUNT * intervalNanos;
     minLoad = settings.get(MIN_LOAD);
     hysteresis = new Hysteresis(intervalNanos);
     queue = new MoveQueue(intervalNanos);
   }
 
-  /** Takes one sample of the load, and plans further moves. Called once per report interval. */
+  /**
+   * Takes one sample of the load, and plans further moves, if that is due. Called once per report
+   * interval.
+   */
   public void planMoves(
-      ClusterImage image, List<LoadReport> reports, long nowNanos, long wallClockMillis) {
+      ClusterImage image,
+      Supplier<List<LoadReport>> reportSource,
+      long nowNanos,
+      long wallClockMillis) {
+    if (++skippedIntervalCount * (long) PLANNED_PARTITIONS_PER_INTERVAL
+        < image.getPartitionCount()) {
+      return;
+    }
+    skippedIntervalCount = 0;
+    List<LoadReport> reports = reportSource.get();
     locations = Cells.listLocations(image, config.cellSize());
     history.addSample(image, reports);
+    if (history.isSurge()) {
+      surgeEndNanos = nowNanos + surgeNanos;
+    }
     hysteresis.startPlan(nowNanos);
     queue.removeEndedMoves(image, nowNanos);
     Map<Integer, String> brokerProblems = findBrokerProblems(image, reports, nowNanos);
@@ -178,11 +204,18 @@ public final class Balancer {
       long nowNanos,
       long wallClockMillis) {
     List<QueuedMove> moves = queue.listMoves();
-    var builder = new ModelBuilder(image, history, moves, brokerProblems);
-    String blocker = builder.findCopyBlocker();
+    var blockers = new MoveBlockers(image, locations, moves, brokerProblems);
+    boolean isWarmingUp = nowNanos < surgeEndNanos;
+    String blocker =
+        isWarmingUp ? "the brokers are warming up for new traffic" : blockers.findCopyBlocker();
     blockedPlanCount = blocker == null ? 0 : blockedPlanCount + 1;
     if (blockedPlanCount > MAX_HELD_INTERVAL_COUNT && queue.clearWaitingCopies()) {
       // The model includes the dropped moves, so it is not planned on.
+      return;
+    }
+    if (blocker != null && (isWarmingUp || blockers.freezesMostBrokers())) {
+      hysteresis.retainProblems();
+      setState(State.WAITING, "No moves are planned, because %s.".formatted(blocker));
       return;
     }
     CoordinatorSpreader spreader = blocker == null && moves.isEmpty() ? findSpreader(image) : null;
@@ -201,11 +234,14 @@ public final class Balancer {
     var limits =
         new BalanceLimits(
             minLoad, blocker == null, (long) Math.ceil(copyRate * (backlogNanos / 1e9)));
+    var builder = new ModelBuilder(image, history, moves, blockers.getFrozenBrokerIds());
     ClusterModel model = builder.buildModel(config, locations, reports, moves);
     model.limitReplicaCounts(new ReplicaCapacity(image, heaps.getHeapBytesByBrokerId()));
     // A broker that has just started runs code that is not yet compiled.
     List<LoadReport> warmReports =
-        reports.stream().filter(report -> !isSettling(report.brokerId(), nowNanos)).toList();
+        reports.stream()
+            .filter(report -> !hasChangedWithin(report.brokerId(), warmUpNanos, nowNanos))
+            .toList();
     hostSpeeds.addSample(builder::getCurrentLoad, locations, warmReports, minLoad);
     model.setCostFactors(hostSpeeds.getCostFactors());
     for (PlannedChange change :

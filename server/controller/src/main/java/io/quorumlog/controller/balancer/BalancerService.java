@@ -87,7 +87,7 @@ public final class BalancerService {
     if (current.needsCellRecords(planImage)) {
       actions.storeCells();
     }
-    current.planMoves(planImage, reports.listReports(), loop.getNanos(), loop.getWallClockMillis());
+    current.planMoves(planImage, reports::listReports, loop.getNanos(), loop.getWallClockMillis());
   }
 
   private void schedulePlan(Balancer current, Actions actions) {

@@ -20,9 +20,17 @@ final class LoadHistory {
   /** A rate below this is set to 0, so that a topic which has fallen idle counts as idle. */
   private static final float MIN_RATE = 0.01f;
 
+  /** A rise of all traffic to this multiple of its peak runs code that is not yet compiled. */
+  private static final double SURGE_FACTOR = 4;
+
+  /** Fewer batches per second and broker leave the cores to the compilers. */
+  private static final double MIN_SURGE_BATCH_RATE = 500;
+
   private final Map<UUID, PartitionRates> ratesByTopicId = new HashMap<>();
   private int sampleCount;
   private boolean isIdle;
+  private double peakBatchRate;
+  private boolean isSurge;
 
   int getSampleCount() {
     return sampleCount;
@@ -33,6 +41,11 @@ final class LoadHistory {
     return isIdle;
   }
 
+  /** Returns whether the latest sample had far more traffic than any earlier one. */
+  boolean isSurge() {
+    return isSurge;
+  }
+
   PartitionRates getRates(TopicImage topic) {
     PartitionRates rates = ratesByTopicId.get(topic.getId());
     return rates == null ? PartitionRates.createIdle(topic.getPartitionCount()) : rates;
@@ -41,6 +54,12 @@ final class LoadHistory {
   /** Adds one sample. A partition that no report lists had no traffic, and keeps its size. */
   void addSample(ClusterImage image, List<LoadReport> reports) {
     isIdle = reports.stream().allMatch(report -> report.clients().isEmpty());
+    double batchRate = reports.stream().mapToDouble(LoadHistory::sumBatchRates).sum();
+    isSurge =
+        sampleCount > 0
+            && batchRate
+                > Math.max(SURGE_FACTOR * peakBatchRate, MIN_SURGE_BATCH_RATE * reports.size());
+    peakBatchRate = Math.max(peakBatchRate, batchRate);
     // Until enough samples exist, each has the same weight.
     float weight = Math.max(SAMPLE_WEIGHT, 1f / ++sampleCount);
     ratesByTopicId.keySet().removeIf(topicId -> image.getTopic(topicId) == null);
@@ -65,6 +84,11 @@ final class LoadHistory {
         }
       }
     }
+  }
+
+  private static double sumBatchRates(LoadReport report) {
+    return report.convertToRate(
+        report.topics().stream().mapToLong(topic -> Arrays.stream(topic.batchesIn()).sum()).sum());
   }
 
   private static PartitionRates addTraffic(

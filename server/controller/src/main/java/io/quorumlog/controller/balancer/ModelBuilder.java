@@ -7,7 +7,6 @@ import io.quorumlog.controller.placement.PartitionMove;
 import io.quorumlog.controller.placement.PartitionRates;
 import io.quorumlog.controller.placement.PlacementConfig;
 import io.quorumlog.controller.placement.TopicModel;
-import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionGroup;
 import io.quorumlog.metadata.PartitionState;
@@ -18,43 +17,25 @@ import io.quorumlog.protocol.load.LoadReport.ClientTraffic;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Builds the planner's model from the metadata, the measured load and the moves in progress, and
- * finds what makes moves unsafe or useless at present.
- */
+/** Builds the planner's model from the metadata, the measured load and the moves in progress. */
 final class ModelBuilder {
-  private final ClusterImage image;
   private final Map<UUID, TopicModel> topicsById = new LinkedHashMap<>();
-
-  /** Why each broker's cell must be left alone, by broker id. */
-  private final SortedMap<Integer, String> problemsByBrokerId;
-
+  private final IntSet frozenBrokerIds;
   private final Int2DoubleOpenHashMap currentLoads = new Int2DoubleOpenHashMap();
-  private int otherReassignmentCount;
 
-  /** {@code brokerProblems} are those that the caller knows of, by broker id. */
+  /** Freezes every partition that has a replica on one of {@code frozenBrokerIds}. */
   ModelBuilder(
-      ClusterImage image,
-      LoadHistory history,
-      List<QueuedMove> moves,
-      Map<Integer, String> brokerProblems) {
-    this.image = image;
-    problemsByBrokerId = new TreeMap<>(brokerProblems);
+      ClusterImage image, LoadHistory history, List<QueuedMove> moves, IntSet frozenBrokerIds) {
+    this.frozenBrokerIds = frozenBrokerIds;
     Map<UUID, Map<Integer, PartitionMove>> movesByTopicId = new HashMap<>();
     for (QueuedMove queued : moves) {
       movesByTopicId
@@ -79,39 +60,11 @@ final class ModelBuilder {
     return currentLoads.get(brokerId);
   }
 
-  /** Returns why no replica may be copied now, or null if they may. */
-  @Nullable String findCopyBlocker() {
-    if (!problemsByBrokerId.isEmpty()) {
-      Map.Entry<Integer, String> first = problemsByBrokerId.firstEntry();
-      return "broker %d %s".formatted(first.getKey(), first.getValue());
-    }
-    return otherReassignmentCount == 0
-        ? null
-        : "%d other reassignments are running".formatted(otherReassignmentCount);
-  }
-
-  /** Freezes every partition that has a replica in the cell of a broker with a problem. */
   ClusterModel buildModel(
       PlacementConfig config,
       List<BrokerLocation> locations,
       List<LoadReport> reports,
       List<QueuedMove> moves) {
-    Set<Integer> affectedCells =
-        locations.stream()
-            .filter(broker -> problemsByBrokerId.containsKey(broker.brokerId()))
-            .map(BrokerLocation::cell)
-            .collect(Collectors.toSet());
-    IntSet affectedIds = new IntOpenHashSet(problemsByBrokerId.keySet());
-    locations.stream()
-        .filter(broker -> affectedCells.contains(broker.cell()))
-        .forEach(broker -> affectedIds.add(broker.brokerId()));
-    for (TopicModel topic : affectedIds.isEmpty() ? List.<TopicModel>of() : topicsById.values()) {
-      for (int index = 0; index < topic.getPartitionCount(); index++) {
-        if (Arrays.stream(topic.getReplicas(index)).anyMatch(affectedIds::contains)) {
-          topic.freezePartition(index);
-        }
-      }
-    }
     var model = new ClusterModel(config, locations, List.copyOf(topicsById.values()));
     moves.forEach(queued -> model.addBacklog(queued.move()));
     reports.forEach(report -> model.setFreeBytes(report.brokerId(), report.freeDiskBytes()));
@@ -174,7 +127,8 @@ final class ModelBuilder {
       int[] target =
           replicaArrays.computeIfAbsent(
               IntArrayList.wrap(state.getTargetReplicas()), _ -> state.getTargetReplicas());
-      boolean isSettled = MoveStarts.isSettled(state);
+      boolean isMovable =
+          MoveStarts.isSettled(state) && Arrays.stream(target).noneMatch(frozenBrokerIds::contains);
       double leaderLoad = 0;
       double followerLoad = 0;
       for (long mask = group.indexMask(); mask != 0; mask &= mask - 1) {
@@ -183,31 +137,14 @@ final class ModelBuilder {
         followerLoad += model.getCost(index, /* isLeader= */ false);
         PartitionMove move = moves.get(index);
         replicas[index] = move == null ? target : move.replicas();
-        if (move != null || !isSettled) {
+        if (move != null || !isMovable) {
           model.freezePartition(index);
-          otherReassignmentCount += move == null && state.reassignment() != null ? 1 : 0;
         }
       }
       for (int brokerId : state.replicas()) {
         currentLoads.addTo(brokerId, brokerId == state.leaderId() ? leaderLoad : followerLoad);
       }
-      if (!isSettled) {
-        recordLaggingReplicas(state);
-      }
     }
     return model;
-  }
-
-  private void recordLaggingReplicas(PartitionState state) {
-    for (int brokerId : state.getOriginalReplicas()) {
-      if (!state.isInSync(brokerId)) {
-        BrokerRegistration broker = image.getBroker(brokerId);
-        problemsByBrokerId.putIfAbsent(
-            brokerId,
-            broker != null && broker.state() == BrokerRegistration.State.ACTIVE
-                ? "has replicas that are not in sync"
-                : "is down");
-      }
-    }
   }
 }

@@ -36,6 +36,15 @@ final class TopicConsolidator {
 
   private static final int MIN_SCATTERED_TOPIC_COUNT = 16;
 
+  /** An application is small if its requests cost less than this part of one broker's load. */
+  private static final double MAX_SMALL_APPLICATION_LOAD = 0.25;
+
+  /**
+   * A copied topic stalls its clients, so small applications gather only if they together save this
+   * part of the cluster's load.
+   */
+  private static final double MIN_CLUSTER_LOAD_SAVING = 0.01;
+
   private final BalancePlan plan;
   private final RequestModel requests;
   private final ClusterModel model;
@@ -49,6 +58,24 @@ final class TopicConsolidator {
     scale = plan.scale;
     plan.applications.forEach(
         application -> fanOuts.put(application, requests.estimateFanOut(application)));
+    double savedLoad =
+        plan.applications.stream()
+            .map(fanOuts::get)
+            .filter(this::isSmall)
+            .mapToDouble(TopicConsolidator::computeSavedLoad)
+            .sum();
+    if (savedLoad < MIN_CLUSTER_LOAD_SAVING * scale.referenceLoad * model.activeBrokers.size()) {
+      fanOuts.values().removeIf(this::isSmall);
+    }
+  }
+
+  private boolean isSmall(FanOut fanOut) {
+    return fanOut.requestRate() * TrafficCost.REQUEST_MICROS
+        < MAX_SMALL_APPLICATION_LOAD * scale.referenceLoad;
+  }
+
+  private static double computeSavedLoad(FanOut fanOut) {
+    return Math.max(0, fanOut.getSavedRate()) * TrafficCost.REQUEST_MICROS;
   }
 
   /** The busiest topics move first, while brokers still have capacity for them. */
@@ -117,7 +144,7 @@ final class TopicConsolidator {
     if (application == null
         || fanOut == null
         || application.homeBrokers.isEmpty()
-        || fanOut.getSavedRate() * TrafficCost.REQUEST_MICROS <= scale.minGain
+        || computeSavedLoad(fanOut) <= scale.minGain
         || fanOut.getSavedRate() < MIN_CELL_SAVING * fanOut.requestRate()) {
       return false;
     }

@@ -123,6 +123,30 @@ class BalancerConvergenceTest {
     assertSoundLayout(cluster);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, false", "40, true"})
+  void gathersSmallApplicationsOnlyIfTheClusterGains(int applicationCount, boolean isGathered) {
+    var cluster = new ModelCluster(1, 48, 8, 4);
+    for (int application = 0; application < 120; application++) {
+      cluster.load.addKeyedApplication(application, 4, 4 * RECORD_RATE_PER_TOPIC);
+    }
+    for (SyntheticLoad.Topic topic : cluster.load.topics) {
+      topic.writerShares.clear();
+      topic.writerShares.put(
+          topic.application < applicationCount ? "shared-" + topic.application : topic.name, 1.0);
+    }
+    cluster.createTopicsOneByOne();
+
+    cluster.runForSeconds(120);
+
+    assertThat(
+            cluster
+                .getStatus()
+                .movedPartitionCounts()
+                .containsKey(PlannedChange.Reason.SHARED_CLIENTS))
+        .isEqualTo(isGathered);
+  }
+
   @Test
   void movesNothingForProducersThatWriteEverything() {
     var cluster = new ModelCluster(1, 48, 8, 4);

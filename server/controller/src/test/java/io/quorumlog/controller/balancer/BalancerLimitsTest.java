@@ -95,6 +95,48 @@ class BalancerLimitsTest {
   }
 
   @Test
+  void movesNothingInTheFirstMinuteOfLoad() {
+    cluster.load.rateFactor = 0.0001;
+    cluster.runForSeconds(30);
+    long startedCount = cluster.startedCount;
+    cluster.load.rateFactor = 1;
+
+    cluster.runForSeconds(60);
+    assertThat(cluster.startedCount).isEqualTo(startedCount);
+    assertThat(cluster.getStatus().detail()).contains("warming up");
+
+    cluster.runForSeconds(30);
+    assertThat(cluster.startedCount).isGreaterThan(startedCount);
+  }
+
+  @Test
+  void buildsNoModelWhileEveryCellLacksABroker() {
+    cluster.runForSeconds(10);
+    long planBytes = cluster.lastPlanAllocatedBytes;
+    cluster.getImage().getBrokers().stream()
+        .filter(broker -> broker.rack().equals("rack0"))
+        .toList()
+        .forEach(broker -> cluster.admin.fenceBroker(broker.brokerId()));
+
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.lastPlanAllocatedBytes).isLessThan(planBytes / 5);
+    assertThat(cluster.getStatus().detail()).contains("is down");
+  }
+
+  @Test
+  void plansLessOftenForMorePartitions() {
+    for (int index = 0; index < 25; index++) {
+      cluster.admin.createTopic("idle-" + index, 20_000, 3);
+    }
+    assertThat(cluster.getImage().getPartitionCount()).isBetween(500_001, 750_000);
+
+    cluster.runForSeconds(6 * SyntheticLoad.INTERVAL_SECONDS);
+
+    assertThat(cluster.sampleCount).isEqualTo(2);
+  }
+
+  @Test
   void plansNoCopiesBeyondHeaps() {
     cluster
         .getImage()

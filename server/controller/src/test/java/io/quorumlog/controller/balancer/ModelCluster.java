@@ -43,6 +43,8 @@ final class ModelCluster {
   int lastMoveSeconds;
   long startedCount;
   long copiedReplicaCount;
+  int sampleCount;
+  long lastPlanAllocatedBytes;
 
   private final ArrayDeque<List<QueuedMove>> runningMoves =
       new ArrayDeque<>(List.of(List.of(), List.of()));
@@ -116,9 +118,19 @@ final class ModelCluster {
           admin.applyRecords(Cells.planRecords(getImage(), Cells.listLocations(getImage(), 12)));
         }
         List<LoadReport> reports = load.createReports(getImage());
-        planCpuNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        balancer.planMoves(getImage(), reports, nowNanos, 1000L * elapsedSeconds);
-        planCpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        planCpuNanos -= threads.getCurrentThreadCpuTime();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        balancer.planMoves(
+            getImage(),
+            () -> {
+              sampleCount++;
+              return reports;
+            },
+            nowNanos,
+            1000L * elapsedSeconds);
+        lastPlanAllocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+        planCpuNanos += threads.getCurrentThreadCpuTime();
       }
       List<QueuedMove> moves =
           balancer.pollMoves(getImage(), lateBrokerIds, nowNanos, SECOND_NANOS);

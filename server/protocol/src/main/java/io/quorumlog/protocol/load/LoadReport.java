@@ -1,5 +1,6 @@
 package io.quorumlog.protocol.load;
 
+import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.Setting;
@@ -37,6 +38,7 @@ public record LoadReport(
           100,
           "How often brokers report their traffic and the balancer plans. Keep it equal on all nodes.");
 
+  private static final WireCodec<Integer> BROKER_ID_CODEC = WireCodec.forType(Integer.class);
   private static final int LIFETIME_INTERVAL_COUNT = 3;
 
   public LoadReport {
@@ -57,6 +59,11 @@ public record LoadReport(
   /** Returns how long a report describes its broker if no later one arrives. */
   public static long getLifetimeNanos(Settings settings) {
     return LIFETIME_INTERVAL_COUNT * settings.get(INTERVAL).toNanos();
+  }
+
+  /** Consumes the start of an encoded report, and returns its {@link #brokerId}. */
+  public static int readBrokerId(ByteBuf message) {
+    return BROKER_ID_CODEC.decode(message);
   }
 
   /** Returns {@code count} as a rate per second of this report's interval. */

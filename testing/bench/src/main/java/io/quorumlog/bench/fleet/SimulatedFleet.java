@@ -110,8 +110,8 @@ public final class SimulatedFleet implements Closeable {
   }
 
   /**
-   * Lets every broker fetch the metadata. Until then only the reader does, which spares the
-   * set-up a copy of each registration and topic for each broker.
+   * Lets every broker fetch the metadata. Until then only the reader does, which spares the set-up
+   * a copy of each registration and topic for each broker.
    */
   public void completeSetUp() {
     isSetUp = true;
