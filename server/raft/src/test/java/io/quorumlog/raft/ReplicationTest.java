@@ -141,6 +141,28 @@ class ReplicationTest {
     assertThat(quorum.getEventCount("snapshot_installed")).isZero();
   }
 
+  @Test
+  void observerSnapshotsSomeTimeAfterLargeChangeSoThatRestartReplaysNothing() {
+    var quorum = startQuorum(4, 3, 1);
+    SimulatedNode leader = quorum.waitForLeader();
+    SimulatedNode observer = quorum.observers.getFirst();
+    leader.appendEntry(quorum.createPayload(100_000));
+    quorum.runForMillis(45_000);
+    assertThat(quorum.getEventCount("snapshot_written")).isZero();
+
+    leader.appendEntry(quorum.createPayload(100_000));
+    quorum.runForMillis(9_000);
+    assertThat(quorum.getEventCount("snapshot_written")).isZero();
+    quorum.runForMillis(36_000);
+    observer.restartProcess();
+    quorum.runForMillis(20);
+    quorum.waitForConvergence();
+
+    assertThat(observer.state.hash).isEqualTo(leader.state.hash);
+    assertThat(observer.state.appliedEntryCount).isZero();
+    assertThat(quorum.getEventCount("snapshot_written")).isOne();
+  }
+
   /** A node that lags behind the log start has its whole state replaced by a snapshot. */
   @Test
   void installsSnapshotOverStateOfLaggingNodes() {

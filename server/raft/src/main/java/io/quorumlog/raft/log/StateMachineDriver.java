@@ -169,6 +169,14 @@ public final class StateMachineDriver implements CommitListener {
     }
   }
 
+  /** Starts a snapshot ahead of its interval, unless one is in progress. */
+  public void requestSnapshot() {
+    if (!isSnapshotInProgress) {
+      entriesUntilSnapshot = 0;
+      startSnapshotIfDue();
+    }
+  }
+
   /** Draws the next thresholds, so that nodes that apply the same log do not snapshot together. */
   private void startInterval() {
     double share = loop.getRandom().nextDouble(0.5, 1);

@@ -46,6 +46,7 @@ final class MetadataFetcher {
   private final MetadataLog log;
   private final VoterLinks<FetchMessage> links;
   private final StateMachineDriver driver;
+  private final EarlySnapshots earlySnapshots;
   private final CommitFeed feed;
   private final SourceSelector selector;
   private final SnapshotAssembler assembler = new SnapshotAssembler();
@@ -69,7 +70,7 @@ final class MetadataFetcher {
     this.log = log;
     this.links = links;
     driver = new StateMachineDriver(runtime, settings, loop, stateMachine, log, this::compactLog);
-
+    earlySnapshots = new EarlySnapshots(loop, log, driver, observerId);
     feed = new CommitFeed(log, List.of(driver));
     log.setAppendListener(log::requestLazyWrite);
     selector =
@@ -142,6 +143,7 @@ final class MetadataFetcher {
   private void deliverEntries() {
     if (!isSnapshotAwaitingSync()) {
       feed.deliverUpTo(log.getCommitOffset());
+      earlySnapshots.scheduleIfDue();
     }
   }
 
