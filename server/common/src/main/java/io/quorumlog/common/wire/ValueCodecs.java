@@ -2,11 +2,8 @@ package io.quorumlog.common.wire;
 
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -168,8 +165,6 @@ final class ValueCodecs {
 
   private static ValueCodec createRecordCodec(Class<?> type) {
     RecordComponent[] components = Objects.requireNonNull(type.getRecordComponents());
-    Method[] accessors =
-        Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
     ValueCodec[] codecs =
         Arrays.stream(components)
             .map(
@@ -177,24 +172,11 @@ final class ValueCodecs {
                     LevelCodecs.restrictComponent(
                         createComponentCodec(component.getAnnotatedType()), component))
             .toArray(ValueCodec[]::new);
-    Constructor<?> constructor;
-    try {
-      constructor =
-          type.getDeclaredConstructor(
-              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("no canonical constructor in " + type, e);
-    }
-    AccessibleObject.setAccessible(accessors, true);
-    constructor.setAccessible(true);
+    var accessor = new RecordAccessor(type);
     return new ValueCodec(
         (value, level, output) -> {
-          try {
-            for (int index = 0; index < codecs.length; index++) {
-              codecs[index].encoder().encode(accessors[index].invoke(value), level, output);
-            }
-          } catch (ReflectiveOperationException e) {
-            throw new LinkageError("cannot read the components of " + type, e);
+          for (int index = 0; index < codecs.length; index++) {
+            codecs[index].encoder().encode(accessor.readComponent(value, index), level, output);
           }
         },
         (input, level) -> {
@@ -202,12 +184,7 @@ final class ValueCodecs {
           for (int index = 0; index < codecs.length; index++) {
             arguments[index] = codecs[index].decoder().decode(input, level);
           }
-          try {
-            return constructor.newInstance(arguments);
-          } catch (ReflectiveOperationException e) {
-            throw new MalformedMessageException(
-                "invalid %s: %s".formatted(type.getSimpleName(), e.getCause()), e);
-          }
+          return accessor.createRecord(arguments);
         });
   }
 
