@@ -16,7 +16,7 @@ first rare branch, and compiles both again. In the first 200 ms after a kill, th
 A broker runs three brokers, a controller and stock clients through three crashes and a graceful stop, each with a return. A controller runs three broker crashes and three takeovers.
 The scratch nodes have their own secret, loopback address, memory budget and directory in `/dev/shm`. Their log lines are dropped by thread group.
 
-The warm-up waits until the machine has idle cores, and a file lock admits one per four cores. A machine that is always busy therefore never warms up.
+The warm-up waits until the machine has idle cores, and a file lock admits one per four cores. A machine that is always busy therefore never warms up. It is also [cancelled when load arrives](cold-start.md#the-warm-up-under-the-first-load).
 
 ## Each change left out
 

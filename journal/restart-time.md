@@ -71,6 +71,8 @@ catch-up.
 
 ## Not done
 
+[Later work](cold-start.md) covers the last two items.
+
 - A synthetic warm-up inside the node. The compilers already take most of a restarted node's CPU, so it would compete
   with catch-up; the cached profiles and the slow start use real traffic instead.
 - Checkpoint decoding goes through `WireCodec`'s reflection (60 of recovery's 130 ms), and generates about 140 lambda forms
