@@ -66,7 +66,7 @@ public interface Replicas extends LocalReplicas {
     return wallClockMillis;
   }
 
-  /** Returns the interval at which appends are replicated and committed, or 0 under light load. */
+  /** Returns the interval that paces fetches: a multiple of that of the commits, or 0. */
   default long getTickIntervalNanos() {
     return 0;
   }

@@ -51,9 +51,8 @@ class TickTest {
 
     LongSummaryStatistics latencyMillis = runLoad(1, 2, 3, 4, 5);
 
-    // The slow acknowledgements have doubled the interval.
-    assertThat(syncCount).isLessThan(2 * BROKER_COUNT * TICKS_PER_SECOND / 2);
-    assertThat(latencyMillis.getMax()).isLessThan(3 * INTERVAL_MILLIS);
+    assertThat(syncCount).isLessThan(BROKER_COUNT * TICKS_PER_SECOND * 3 / 2);
+    assertThat(latencyMillis.getMax()).isLessThan(2 * INTERVAL_MILLIS);
   }
 
   @Test
@@ -99,6 +98,31 @@ class TickTest {
     }
     assertThat(latencyMillis.getCount()).isEqualTo(4);
     assertThat(latencyMillis.getMax()).isLessThan(INTERVAL_MILLIS / 3);
+  }
+
+  @Test
+  void newLeaderOnBusyMachineCommitsFiveRetriesWithinTwoIntervals() {
+    IntStream.rangeClosed(1, BROKER_COUNT).forEach(id -> cluster.getMachine(id).markBusy());
+    runLoad(1, 2, 3, 4, 5);
+    long startNanos = cluster.simulator.getNanos();
+
+    cluster.crashAndFence(1);
+    cluster.appendValues(partitions.getFirst(), 1, 2, 3, 4, 5);
+
+    assertThat(Duration.ofNanos(cluster.simulator.getNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(2 * INTERVAL_MILLIS));
+  }
+
+  @Test
+  void keepsIntervalWhenPartitionOfOtherBrokersChangesLeader() {
+    runLoad(1, 2, 3, 4, 5);
+
+    cluster.crashAndFence(1);
+    cluster.waitForLeader(partitions.getFirst(), 2);
+    cluster.runMillis(5);
+
+    assertThat(cluster.getBroker(3).replicas().getTickIntervalNanos()).isZero();
+    assertThat(cluster.getBroker(4).replicas().getTickIntervalNanos()).isPositive();
   }
 
   /** For one second, appends 8,000 batches on each of {@code busyIds} and 250 on the others. */

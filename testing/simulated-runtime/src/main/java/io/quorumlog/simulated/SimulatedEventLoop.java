@@ -172,7 +172,7 @@ public final class SimulatedEventLoop implements EventLoop, Network {
         timeSliceCount * process.machine.getCoreWaitNanos(),
         timeSliceCount,
         queue.getNanos(),
-        queue.getNanos(),
+        process.machine.isBusy() ? 0 : queue.getNanos(),
         process.machine.getStealNanos());
   }
 

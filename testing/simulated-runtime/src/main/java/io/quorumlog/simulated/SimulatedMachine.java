@@ -36,6 +36,7 @@ public final class SimulatedMachine {
   private int stealPercent;
   private long stealStartNanos;
   private long earlierStealNanos;
+  private boolean isBusy;
   private long sendDelayNanos;
   long copiedFrameBytes;
   private long coreWaitNanos = Duration.ofMillis(10).toNanos();
@@ -293,6 +294,15 @@ public final class SimulatedMachine {
    */
   public void setCoreWait(Duration wait) {
     coreWaitNanos = wait.toNanos();
+  }
+
+  /** Makes event loops report that the machine has never been idle. Call it before any load. */
+  public void markBusy() {
+    isBusy = true;
+  }
+
+  boolean isBusy() {
+    return isBusy;
   }
 
   long getCoreWaitNanos() {

@@ -11,7 +11,6 @@ import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataView;
-import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.replication.ClockRange;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
@@ -194,7 +193,7 @@ public final class ReplicaManager implements Replicas {
 
   @Override
   public long getTickIntervalNanos() {
-    return services.tickInterval().getNanos();
+    return services.tickInterval().getFetchTickNanos();
   }
 
   @Override
@@ -278,25 +277,10 @@ public final class ReplicaManager implements Replicas {
   }
 
   private void applyDelta(MetadataDelta delta) {
-    if (changesLeader(delta)) {
-      services.tickInterval().handleLeaderChange();
-      services.scheduler().flushWithoutTick();
-    }
     lifecycle.applyDelta(delta);
     if (withdrawal != null) {
       withdrawal.checkIsrs();
     }
-  }
-
-  private static boolean changesLeader(MetadataDelta delta) {
-    for (PartitionId partitionId : delta.changedPartitions()) {
-      PartitionState previous = delta.previousImage().getPartition(partitionId);
-      PartitionState current = delta.image().getPartition(partitionId);
-      if (previous != null && current != null && previous.leaderId() != current.leaderId()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void handleSync() {

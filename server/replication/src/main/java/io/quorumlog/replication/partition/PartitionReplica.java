@@ -263,6 +263,9 @@ public final class PartitionReplica implements Replica {
       services.peers().addSharedReplica(newState.replicas());
       services.peers().removeSharedReplica(state.replicas());
     }
+    if (newState.leaderId() != state.leaderId()) {
+      services.scheduler().handleLeaderChange();
+    }
     boolean followsLeaderlessEpoch = state.leaderId() == PartitionState.NO_LEADER;
     state = newState;
     advanceKnownEpoch(state.leaderEpoch());

@@ -57,8 +57,7 @@ public final class FlushScheduler {
   /** Syncs the WAL with the next tick. */
   public void requestSync() {
     if (!tickTrigger.isPending() || interval.getNanos() == 0) {
-      long nowNanos = clock.getNanos();
-      tickTrigger.runWithin(interval.roundDown(nowNanos) + interval.getNanos() - nowNanos);
+      scheduleTick();
     }
   }
 
@@ -66,13 +65,15 @@ public final class FlushScheduler {
   public void recordAppend(int batchBytes) {
     interval.countAppend();
     if (batchBytes >= Replicas.MIN_FULL_BATCH_BYTES && interval.getNanos() > 0) {
-      flushWithoutTick();
+      flushTrigger.runWithin(0);
     }
   }
 
-  /** Sends and syncs all batches after the available input. */
-  public void flushWithoutTick() {
+  /** Shortens the ticks, including the pending one, because a local replica has a new leader. */
+  public void handleLeaderChange() {
+    interval.handleLeaderChange(loop.getNanos());
     flushTrigger.runWithin(0);
+    scheduleTick();
   }
 
   /** Runs {@code flush} with the next tick. A link calls this once per flush. */
@@ -141,6 +142,11 @@ public final class FlushScheduler {
 
   public Map<WriteStage, DurationHistogram> getStageDurations() {
     return Map.copyOf(stageDurations);
+  }
+
+  private void scheduleTick() {
+    long nowNanos = clock.getNanos();
+    tickTrigger.runWithin(interval.roundDown(nowNanos) + interval.getNanos() - nowNanos);
   }
 
   private void beginTick(long startNanos) {

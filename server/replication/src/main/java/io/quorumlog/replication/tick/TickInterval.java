@@ -1,5 +1,6 @@
 package io.quorumlog.replication.tick;
 
+import io.quorumlog.common.Timing;
 import io.quorumlog.replication.ReplicationConfig;
 import io.quorumlog.runtime.LoopLoad;
 import java.util.function.Supplier;
@@ -10,7 +11,8 @@ import java.util.function.Supplier;
  * nothing, and grows with the append rate in powers of two, so the ticks of a busier broker are
  * also ticks of its peers. On a saturated machine it also grows with the wait for a core. At the
  * limit it is stretched further while the peers are slow to acknowledge, so that a shortage of CPU
- * time makes batches larger (journal/messages-per-record.md).
+ * time makes batches larger (journal/messages-per-record.md). Fetches slow down before writes do,
+ * and a leader change shortens the ticks of writes for a moment (journal/tick-length.md).
  */
 public final class TickInterval {
   /** The share of the busy rate below which the interval is 0. */
@@ -29,11 +31,20 @@ public final class TickInterval {
   /** Bounds the interval while acknowledgements are slow, as a multiple of that for the load. */
   private static final int MAX_STRETCH = 4;
 
+  /** A stretch ends below this share of the latency at which it began. */
+  private static final double HYSTERESIS = 0.7;
+
   private final CpuPressure pressure;
   private final long nominalNanos;
   private final int busyAppendsPerSecond;
   private long unstretchedNanos;
   private int stretch = 1;
+  private int fetchStretch = 1;
+  private long fetchTickNanos;
+
+  /** Until when the clients of a local replica may be looking for its new leader. */
+  private long reroutingEndNanos = Long.MIN_VALUE;
+
   private long intervalNanos;
   private long appendCount;
   private long sampleStartNanos;
@@ -51,6 +62,11 @@ public final class TickInterval {
 
   public long getNanos() {
     return intervalNanos;
+  }
+
+  /** Returns the multiple of the interval that paces fetches, which are most of the messages. */
+  public long getFetchTickNanos() {
+    return fetchTickNanos;
   }
 
   /** Returns how long a sync waits for the frames of further peers. */
@@ -71,7 +87,7 @@ public final class TickInterval {
    * bounds the delay of a request that waits for no tick, such as a Metadata request in a failover.
    */
   long getInputStepNanos() {
-    return Math.min(intervalNanos, Math.max(1, nominalNanos / INPUT_STEP_DIVISOR));
+    return Math.min(intervalNanos, getMaxInputStepNanos());
   }
 
   /** Counts one append to a log toward the load. */
@@ -135,33 +151,51 @@ public final class TickInterval {
       pressure.suspendSampling();
     }
     long peerNanos = Math.min(maxNanos, pressure.convertGradeToNanos(peerPressureGrade));
-    unstretchedNanos = Math.max(pressure.getIntervalNanos(), peerNanos);
-    stretch = unstretchedNanos == maxNanos ? computeStretch() : 1;
+    long baseNanos = Math.max(pressure.getIntervalNanos(), peerNanos);
+    if (baseNanos == maxNanos) {
+      fetchStretch = computeStretch(fetchStretch, nominalNanos, 4 * nominalNanos);
+      stretch = Math.min(fetchStretch, computeStretch(stretch, fullNanos, 3 * fullNanos));
+    } else {
+      fetchStretch = 1;
+      stretch = 1;
+    }
+    setIntervals(nowNanos, baseNanos);
+  }
+
+  private void setIntervals(long nowNanos, long baseNanos) {
+    fetchTickNanos = fetchStretch * baseNanos;
+    unstretchedNanos =
+        nowNanos < reroutingEndNanos ? Math.min(baseNanos, getMaxInputStepNanos()) : baseNanos;
     intervalNanos = stretch * unstretchedNanos;
+  }
+
+  private long getMaxInputStepNanos() {
+    return Math.max(1, nominalNanos / INPUT_STEP_DIVISOR);
   }
 
   private boolean gathersAppends(long tickNanos) {
     return appendsPerSecond * tickNanos / 1e9 >= MIN_APPENDS_PER_TICK;
   }
 
-  /** Drops the interval, because producers now retry their batches one per round trip. */
-  public void handleLeaderChange() {
+  /**
+   * Drops the interval, or shortens it on a busy machine, because producers now retry their batches
+   * one per round trip.
+   */
+  void handleLeaderChange(long nowNanos) {
     pressure.reset();
-    unstretchedNanos = pressure.getIntervalNanos();
-    intervalNanos = stretch * unstretchedNanos;
+    reroutingEndNanos = nowNanos + Timing.CLIENT_REROUTING_NANOS;
+    setIntervals(nowNanos, pressure.getIntervalNanos());
   }
 
   /**
-   * Returns 2 once acknowledgements take the nominal interval, and 4 at four times that. Further
-   * ticks would only queue on the machines that delay a round, and take their CPU time.
+   * Returns 2 once acknowledgements take {@code doublingNanos}, and {@link #MAX_STRETCH} from {@code
+   * maxStretchNanos}. Further ticks would only queue on the machines that delay a round, and take
+   * their CPU time.
    */
-  private int computeStretch() {
-    int newStretch = 1;
-    while (newStretch < MAX_STRETCH
-        && meanLatencyNanos
-            >= (newStretch < stretch ? 0.7 : 1) * newStretch * newStretch * nominalNanos) {
-      newStretch *= 2;
+  private int computeStretch(int oldStretch, long doublingNanos, long maxStretchNanos) {
+    if (meanLatencyNanos >= (oldStretch == MAX_STRETCH ? HYSTERESIS : 1) * maxStretchNanos) {
+      return MAX_STRETCH;
     }
-    return newStretch;
+    return meanLatencyNanos >= (oldStretch > 1 ? HYSTERESIS : 1) * doublingNanos ? 2 : 1;
   }
 }

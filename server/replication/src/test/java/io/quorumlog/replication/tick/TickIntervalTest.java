@@ -44,19 +44,23 @@ class TickIntervalTest {
 
   @ParameterizedTest
   @CsvSource({
-    "100000, 4, 4, 16",
-    "100000, 7, 7, 16",
-    "100000, 9, 9, 32",
-    "100000, 9, 6, 32",
-    "100000, 9, 5, 16",
-    "100000, 30, 30, 32",
-    "100000, 40, 25, 64",
-    "100000, 500, 500, 64",
-    "3000, 500, 500, 8",
-    "1000, 500, 500, 0"
+    "100000, 4, 4, 16, 16",
+    "100000, 7, 7, 16, 16",
+    "100000, 9, 9, 16, 32",
+    "100000, 9, 6, 16, 32",
+    "100000, 9, 5, 16, 16",
+    "100000, 15, 15, 16, 32",
+    "100000, 17, 12, 32, 32",
+    "100000, 17, 11, 16, 32",
+    "100000, 30, 30, 32, 32",
+    "100000, 40, 25, 32, 64",
+    "100000, 50, 35, 64, 64",
+    "100000, 500, 500, 64, 64",
+    "3000, 500, 500, 8, 8",
+    "1000, 500, 500, 0, 0"
   })
   void stretchesWithAckLatencyAndShrinksWithHysteresis(
-      int appendsPerSecond, long firstLatencyMillis, long lastLatencyMillis, long expectedMillis) {
+      int appendsPerSecond, long firstLatencyMillis, long lastLatencyMillis, long expectedMillis, long expectedFetchMillis) {
     var interval = createInterval();
 
     for (long second = 1; second <= 100; second++) {
@@ -69,6 +73,7 @@ class TickIntervalTest {
     }
 
     assertThat(interval.getNanos()).isEqualTo(expectedMillis * 1_000_000);
+    assertThat(interval.getFetchTickNanos()).isEqualTo(expectedFetchMillis * 1_000_000);
   }
 
   @ParameterizedTest
@@ -93,7 +98,7 @@ class TickIntervalTest {
   void isZeroAfterLeaderChangeUntilPressureIsMeasuredAgain() {
     TickInterval interval = createInterval();
     runBusySeconds(interval, 0, SATURATED_WAIT_MICROS, 1);
-    interval.handleLeaderChange();
+    interval.handleLeaderChange(load.elapsedNanos());
     assertThat(interval.getNanos()).isZero();
     runBusySecond(interval, 0, SATURATED_WAIT_MICROS, 1);
     assertThat(interval.getNanos()).isZero();
@@ -103,15 +108,31 @@ class TickIntervalTest {
 
   @ParameterizedTest
   @CsvSource({"40, 40, 16", "40, 60, 16", "60, 60, 0", "40, 70, 0"})
-  void staysFullThroughLeaderChangeOnBusyMachine(
+  void keepsFetchTickThroughLeaderChangeOnBusyMachine(
       int firstIdlePercent, int lastIdlePercent, long expectedMillis) {
     TickInterval interval = createInterval();
     machineIdlePercent = firstIdlePercent;
     runBusySeconds(interval, 0.1, 10, 1);
     machineIdlePercent = lastIdlePercent;
     runBusySeconds(interval, 0.1, 10, 1);
-    interval.handleLeaderChange();
-    assertThat(interval.getNanos()).isEqualTo(expectedMillis * 1_000_000);
+    interval.handleLeaderChange(load.elapsedNanos());
+    assertThat(interval.getFetchTickNanos()).isEqualTo(expectedMillis * 1_000_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 16", "20, 32", "60, 64"})
+  void isQuarteredWhileClientsRerouteOnBusyMachine(long ackLatencyMillis, long fullMillis) {
+    TickInterval interval = createInterval();
+    machineIdlePercent = 20;
+    runBusySeconds(interval, 0.1, 500, ackLatencyMillis);
+
+    interval.handleLeaderChange(load.elapsedNanos());
+    assertThat(interval.getNanos()).isEqualTo(fullMillis * 1_000_000 / 4);
+    interval.adaptToLoad(load.elapsedNanos() + 200_000_000, 4, 0);
+    assertThat(interval.getNanos()).isEqualTo(fullMillis * 1_000_000 / 4);
+
+    runBusySecond(interval, 0.1, 500, ackLatencyMillis);
+    assertThat(interval.getNanos()).isEqualTo(fullMillis * 1_000_000);
   }
 
   @ParameterizedTest
