@@ -24,7 +24,7 @@ public final class ReplicationSettings {
           "replica.tick.max.ms",
           8,
           0,
-          "The interval at which a broker that is short of CPU time syncs, sends and acknowledges. A longer one saves CPU and adds up to its length to produce latency. A broker does not wait while a tick would gather almost nothing, or while it and its peers have spare CPU time, and neither does a batch of 8 KiB. A broker with more than two replication peers uses twice this interval, and up to four times that while they are slow to acknowledge. Give all brokers the same value.");
+          "The interval at which a broker that is short of CPU time syncs, sends and acknowledges. A longer one saves CPU and adds up to its length to produce latency. A broker does not wait while a tick would gather almost nothing, or while it and its peers have spare CPU time, and neither does a batch of 8 KiB. A broker with more than two replication peers uses twice this interval, and up to four times that while they are slow to acknowledge, first for fetches and then for writes. Writes have a shorter one for 500 ms after a local replica has got a new leader. Give all brokers the same value.");
   public static final Setting<Integer> BUSY_APPEND_RATE =
       Setting.ofInt(
           "replica.tick.busy.appends.per.second",

@@ -3,11 +3,13 @@ package io.quorumlog.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.replication.tick.TickClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -123,6 +125,22 @@ class TickTest {
 
     assertThat(cluster.getBroker(3).replicas().getTickIntervalNanos()).isZero();
     assertThat(cluster.getBroker(4).replicas().getTickIntervalNanos()).isPositive();
+  }
+
+  @Test
+  void cellsStartInDifferentPhases() {
+    var loop = cluster.getBroker(1).loop();
+    long[] cellCountsByQuarter = new long[4];
+
+    for (int firstId = 1; firstId <= 400; firstId += 10) {
+      var clock = new TickClock(loop, firstId);
+      for (int peerId = firstId; peerId < firstId + 10; peerId++) {
+        clock.advanceTo(new TickClock(loop, peerId).getNanos());
+      }
+      cellCountsByQuarter[Math.floorMod(clock.getNanos() / 4_000_000, 4)]++;
+    }
+
+    assertThat(LongStream.of(cellCountsByQuarter)).allMatch(cellCount -> cellCount >= 5);
   }
 
   /** For one second, appends 8,000 batches on each of {@code busyIds} and 250 on the others. */

@@ -17,7 +17,7 @@ public final class RequestSettings {
           "fetch.coalescing.max.ms",
           128,
           0,
-          "The longest interval at which a busy broker with many active consumers answers their waiting fetches. It is also at most two replication ticks. 0 answers after every tick, which lowers end-to-end latency and costs CPU in brokers and consumers.");
+          "The longest interval at which a busy broker with many active consumers answers their waiting fetches. It is also at most twice the interval of `replica.tick.max.ms` that applies to fetches. 0 answers after every tick, which lowers end-to-end latency and costs CPU in brokers and consumers.");
   public static final Setting<Integer> MAX_DECOMPRESSED_BYTES =
       Setting.ofInt(
           "message.max.decompressed.bytes",

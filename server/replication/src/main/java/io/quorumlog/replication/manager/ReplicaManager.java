@@ -92,7 +92,7 @@ public final class ReplicaManager implements Replicas {
             metadata,
             session);
     var tickInterval = new TickInterval(config, loop.getNanos(), loop::sampleLoad);
-    var tickClock = new TickClock(loop);
+    var tickClock = new TickClock(loop, environment.brokerId());
     var scheduler = new FlushScheduler(loop, store, tickInterval, tickClock);
     var confirmations = new LeadershipConfirmations(environment);
     retentionClock = new RetentionClock(loop, session);
