@@ -50,6 +50,7 @@ final class Leadership {
   private final OriginFilter originFilter;
   private final RelocationCheck relocations;
   private final WitnessMaintenance witnesses;
+  private final SlowBrokerMaintenance slowBrokers;
   private final LossSpreadMeter spreadMeter = new LossSpreadMeter();
   private int openRequestCount;
 
@@ -91,8 +92,9 @@ final class Leadership {
     relocations.startChecks();
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     this.witnesses = new WitnessMaintenance(context, pipeline);
-    new MaintenanceTasks(context, pipeline, witnesses, spreadMeter).scheduleRound();
-    new SlowBrokerMaintenance(context, pipeline, witnesses).scheduleRound();
+    this.slowBrokers = new SlowBrokerMaintenance(context, pipeline, witnesses);
+    new MaintenanceTasks(context, pipeline, witnesses, spreadMeter, slowBrokers).scheduleRound();
+    slowBrokers.scheduleRound();
   }
 
   BalancerActions createBalancerActions() {
@@ -209,7 +211,7 @@ final class Leadership {
     IntUnaryOperator leaderCounts =
         brokerId ->
             decision.suspectedBrokerIds().contains(brokerId)
-                    || pipeline.getImage().getSlowBrokerIds().contains(brokerId)
+                    || slowBrokers.isSlow(brokerId)
                 ? SUSPECT_LEADER_COUNT
                 : context.tracker().getLeaderCount(brokerId);
     BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);

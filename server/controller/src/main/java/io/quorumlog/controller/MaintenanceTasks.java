@@ -33,6 +33,7 @@ final class MaintenanceTasks {
   private final DecisionPipeline pipeline;
   private final WitnessMaintenance witnesses;
   private final LossSpreadMeter spreadMeter;
+  private final SlowBrokerMaintenance slowBrokers;
   private final Failback failback;
   private final DisconnectedLeaderReplacement disconnectedLeaders;
   private final long checkpointIntervalNanos;
@@ -44,7 +45,9 @@ final class MaintenanceTasks {
       ControllerContext context,
       DecisionPipeline pipeline,
       WitnessMaintenance witnesses,
-      LossSpreadMeter spreadMeter) {
+      LossSpreadMeter spreadMeter,
+      SlowBrokerMaintenance slowBrokers) {
+    this.slowBrokers = slowBrokers;
     this.spreadMeter = spreadMeter;
     this.witnesses = witnesses;
     this.context = context;
@@ -128,7 +131,7 @@ final class MaintenanceTasks {
             pipeline.getImage(),
             context.tracker(),
             brokerId ->
-                pipeline.getImage().getSlowBrokerIds().contains(brokerId)
+                slowBrokers.isSlow(brokerId)
                         || pipeline.getImage().getFullBrokerIds().contains(brokerId)
                     ? Failback.Capacity.NONE
                     : failback.assessCapacity(healthyHeartbeats.get(brokerId)),

@@ -67,6 +67,8 @@ class StarvedFleetTest {
 
     scenario.getMachine(23).setStealPercent(70);
     produceForSeconds(6);
+    assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isNotEqualTo(23);
+    produceForSeconds(10);
     assertThat(scenario.cluster.getImage().getSlowBrokerIds()).containsExactly(23);
     assertThat(countIsrMembers(partitions.getLast())).isEqualTo(2);
 
@@ -81,12 +83,32 @@ class StarvedFleetTest {
   }
 
   @Test
+  void keepsStarvedBrokerInIsrsIfLossOfItsLeadershipsRelievesIt() {
+    long shrinkCount = scenario.getEventCount("replication.shrink_proposed");
+
+    scenario.getMachine(23).setStealPercent(70);
+    produceForSeconds(6);
+    scenario.getMachine(23).setStealPercent(50);
+    for (int second = 0; second < 20; second++) {
+      assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isNotEqualTo(23);
+      produceForSeconds(1);
+    }
+    assertThat(scenario.getEventCount("controller.failback")).isZero();
+
+    scenario.getMachine(23).setStealPercent(10);
+    produceForSeconds(12);
+    assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isEqualTo(23);
+    assertThat(scenario.getEventCount("replication.shrink_proposed")).isEqualTo(shrinkCount);
+  }
+
+  @Test
   void avoidsNoMachineWhileManyHaveMuchStealTime() {
     STARVED_BROKER_IDS.forEach(brokerId -> scenario.getMachine(brokerId).setStealPercent(70));
     produceForSeconds(10);
 
     assertThat(partitions).allMatch(partition -> countIsrMembers(partition) == 3);
     assertThat(scenario.cluster.getImage().getSlowBrokerIds()).isEmpty();
+    assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
   }
 
   @Test
