@@ -64,6 +64,21 @@ Steal time has neither defect. The machines' samples of the three runs, replayed
 
 So a broker exceeds the limit from 60%, until it is below 30%, which allows for its lower load. Such machines have their own budget of one in 20. Ranking all outliers by latency was rejected, because the culprit's was no higher.
 
+## Leaderships first
+
+Leaving the ISRs tripled a rack's stall for the partitions concerned, and a later run of 400 brokers with 12% steal had 17,826 shrinks in two minutes. **Wrong guess: that moving only leaderships removes no wait.** It takes the clients' requests off the machine.
+In the [small cluster](tick-length.md), one of three cores lost time to a busy loop, and the response was forced. Stock p50; p99 of two steps each:
+
+| Emulated steal | No response | Leaderships move | The ISRs shrink too |
+|---|---|---|---|
+| 35%, in bursts of 10 ms | 46; 138 and 62; 192 | 47; 109 and 47; 127 | 40; 114 and 37; 71 |
+| 60%, in bursts of 20 ms | 134; 557 and 92; 696 | 89; 324 and 56; 142 | 46; 169 and 36; 98 |
+
+So the moves give four fifths of the gain at 60%. A starved broker now loses its leaderships as before, and its ISRs only after 10 s at 60% or more. In that run's samples, none of the machines that became slow stayed there so long, though they had left their ISRs.
+The first stage exists only in the active controller's memory, so it needs no format. Its successor returns the leaderships, and moves them again after 10 s. The balancer does not know of it.
+
+A lower threshold was rejected. Replayed on those samples, 60% gives 7 episodes in four minutes, 50% gives 22, and 40% gives 75. Each moves 3,000 leaderships twice, and the gain at 35% is about 50 ms.
+
 ## A rack's return
 
 The second run's logs have no ISR shrink during the return, and new leaders reconciled in 112 at the median and 766 at p99. The stall is a lack of CPU time on the returning machines.

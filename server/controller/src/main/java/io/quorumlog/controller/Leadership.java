@@ -210,8 +210,7 @@ final class Leadership {
       FencingDecision decision, Iterator<FencingDecision.Failure> failures) {
     IntUnaryOperator leaderCounts =
         brokerId ->
-            decision.suspectedBrokerIds().contains(brokerId)
-                    || slowBrokers.isSlow(brokerId)
+            decision.suspectedBrokerIds().contains(brokerId) || slowBrokers.isSlow(brokerId)
                 ? SUSPECT_LEADER_COUNT
                 : context.tracker().getLeaderCount(brokerId);
     BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);

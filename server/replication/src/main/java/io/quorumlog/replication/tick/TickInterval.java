@@ -188,9 +188,9 @@ public final class TickInterval {
   }
 
   /**
-   * Returns 2 once acknowledgements take {@code doublingNanos}, and {@link #MAX_STRETCH} from {@code
-   * maxStretchNanos}. Further ticks would only queue on the machines that delay a round, and take
-   * their CPU time.
+   * Returns 2 once acknowledgements take {@code doublingNanos}, and {@link #MAX_STRETCH} from
+   * {@code maxStretchNanos}. Further ticks would only queue on the machines that delay a round, and
+   * take their CPU time.
    */
   private int computeStretch(int oldStretch, long doublingNanos, long maxStretchNanos) {
     if (meanLatencyNanos >= (oldStretch == MAX_STRETCH ? HYSTERESIS : 1) * maxStretchNanos) {

@@ -60,7 +60,11 @@ class TickIntervalTest {
     "1000, 500, 500, 0, 0"
   })
   void stretchesWithAckLatencyAndShrinksWithHysteresis(
-      int appendsPerSecond, long firstLatencyMillis, long lastLatencyMillis, long expectedMillis, long expectedFetchMillis) {
+      int appendsPerSecond,
+      long firstLatencyMillis,
+      long lastLatencyMillis,
+      long expectedMillis,
+      long expectedFetchMillis) {
     var interval = createInterval();
 
     for (long second = 1; second <= 100; second++) {
