@@ -11,7 +11,8 @@ idempotent producer. Its compactions never completed. No scrub read the producer
 unreadable batches only if the partition has no other replica. Each scrub pass merges all producer files, which rewrites both copies.
 
 **Cost:** Batches that memory cannot classify are refused, retriably, until the log has been read at the cleaner's rate. Of the producers whose
-batches are deleted, only the latest that the old files still hold remain.
+batches are deleted, only the latest that the old files still hold remain. A retry of another is stored again, as an `@ExpectedToFail` test of `SpilledProducerTest` shows.
+Refusing unknown producers was not built: such a retry looks like an idle producer's next batch, which a partition without another replica would then refuse for ever.
 
 **Test:** `SpilledProducerTest.leaderAloneInItsIsrRebuildsLostProducers`; in `ProducerSpillTest`,
 `rebuildsProducersAroundUnreadableBatchesOnlyOnRequest`, `compactionThatFindsLostProducersSucceedsAfterTheirRebuild` and

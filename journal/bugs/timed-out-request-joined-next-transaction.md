@@ -18,3 +18,4 @@ A late batch can only join as its transaction's first in the partition, which al
 **Still open** if the connection's end arrives later than the verification, or if the client abandons a request without closing its connection.
 
 **Test.** `TransactionCoordinatorTest.timedOutRequestsOfAbortedTransactionDoNotJoinTheNextOne` committed both the record and the offset before the fix.
+On real processes, none of 30 batches joined whose connection was closed behind them, and all 30 did on open connections.

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Producers whose state the brokers have evicted from memory. */
 class SpilledProducerTest {
@@ -103,6 +104,23 @@ class SpilledProducerTest {
     for (int id = 0; id < PRODUCER_COUNT; id++) {
       assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
     }
+  }
+
+  @Test
+  @ExpectedToFail("the rebuild reads the producers from the batches that the log still has")
+  void leaderAloneInItsIsrRecognizesRetryOfDeletedBatchAfterLosingProducers() {
+    List<ProducerBatch> batches = produceFirstBatches(0, PRODUCER_COUNT);
+    scenario.client.deleteRecords(1, scenario.partition, PRODUCER_COUNT, _ -> {});
+    scenario.runForMillis(1000);
+    List.of(2, 3).forEach(scenario::crashAndFence);
+    scenario.waitForIsr(1);
+    truncateProducerFiles(1);
+    getPartitionLog(1).checkSequenceOnDisk(0, (short) 0, 0, 0, _ -> {});
+    scenario.runForMillis(10_000);
+    scenario.startBrokers(2, 3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(produceWithRetries(batches.getFirst())).isZero();
   }
 
   @Test
