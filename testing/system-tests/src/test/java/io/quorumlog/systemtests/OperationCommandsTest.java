@@ -111,6 +111,24 @@ class OperationCommandsTest {
   }
 
   @Test
+  void returnsLeadershipsBeforeTheNextBrokerStops() throws Exception {
+    String requireFailback =
+        "(test $NODE_ID = 4 || grep -q event=failback_appended '%s'/node-*/node.log)"
+            .formatted(cluster.getDirectory().path());
+
+    Commands.Result result =
+        runCommand(
+            "rolling-restart",
+            "--restart-command",
+            requireFailback + " && " + formatRestartCommand("$NODE_ID", Release.NUMBER),
+            4,
+            2);
+
+    assertThat(result.getSuccessfulOutput())
+        .containsSubsequence("Restarting [4]", "Restarting [2]");
+  }
+
+  @Test
   void stopsUpgradeAtEachFailureAndResumesIt() throws Exception {
     runCommand(
             "rolling-restart",

@@ -31,6 +31,12 @@ public record RollingRestart(
     StopCheck check, Restarter restarter, @Nullable Integer maxBrokerCount, Progress progress) {
   private static final Duration NO_TIMEOUT = ChronoUnit.FOREVER.getDuration();
 
+  /**
+   * The longest wait for a batch's leaderships before the next batch stops. A slow broker, or a
+   * raised {@code leader.failback.delay.ms}, must not stop the restart.
+   */
+  private static final Duration FAILBACK_TIMEOUT = Duration.ofSeconds(20);
+
   /** Stops and starts processes. */
   @FunctionalInterface
   public interface Restarter {
@@ -135,6 +141,11 @@ public record RollingRestart(
         pendingIds.removeIf(brokerId -> BrokerIds.sharesNode(brokerId, batchIds));
         restartOnceSafe(batchIds);
         waitForBrokers(batchIds);
+        if (!pendingIds.isEmpty()) {
+          // A broker without leaderships would get those of the next batch all at once, before its
+          // code is compiled (journal/returning-rack-copy.md).
+          waitForPreferredLeaders(batchIds, FAILBACK_TIMEOUT);
+        }
         countOutput.accept(
             "%d of %d brokers are done.".formatted(totalCount - pendingIds.size(), totalCount));
       } else if (!pendingIds.isEmpty()) {
