@@ -100,7 +100,7 @@ record HeapAdmission(NodeHeaps heaps, ReplicaPlacer placer) {
     }
     if (!addsPartitions) {
       // Only a request that places partitions has made the placer's counts current.
-      placer.startRequest(image, 0);
+      placer.updateCounts(image);
     }
     long metadataBytes = MetadataFootprint.estimateImage(image) + growthBytes;
     Map<Integer, Long> heapBytesByNodeId = new TreeMap<>(heaps.getHeapBytesByBrokerId());

@@ -48,13 +48,18 @@ public final class ReplicaPlacer {
     isLoadReplaced = true;
   }
 
-  /** Prepares for one request on {@code image}, which places about {@code partitionCount}. */
-  public void startRequest(ClusterImage image, long partitionCount) {
+  /** Makes the counts current for {@code image}, without preparing any placement. */
+  public void updateCounts(ClusterImage image) {
     if (load.getPartitionCount() != image.getPartitionCount()) {
       load = new PlacementLoad();
       image.getTopics().forEach(topic -> load.countTopic(topic, 1));
       isLoadReplaced = true;
     }
+  }
+
+  /** Prepares for one request on {@code image}, which places about {@code partitionCount}. */
+  public void startRequest(ClusterImage image, long partitionCount) {
+    updateCounts(image);
     if (isLoadReplaced) {
       image.getTopics().forEach(hints::recordExistingTopic);
     }

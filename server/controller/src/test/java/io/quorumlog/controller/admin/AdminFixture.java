@@ -8,6 +8,7 @@ import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.Decision;
 import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.controller.liveness.NodeHeaps;
+import io.quorumlog.controller.placement.PlacementLoad;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
 import io.quorumlog.metadata.ClusterImage;
@@ -77,6 +78,14 @@ public final class AdminFixture {
   /** Replaces the administration with one that knows only the image. */
   void failOverController() {
     administration = new TopicAdministration(settings, random, heaps, () -> nowNanos);
+  }
+
+  /** Like {@link #failOverController}, with the counts that a standby has kept. */
+  void activateStandby() {
+    failOverController();
+    var load = new PlacementLoad();
+    image.getTopics().forEach(topic -> load.countTopic(topic, 1));
+    administration.handleActivation(load);
   }
 
   public void applyRecords(List<MetadataRecord> records) {
