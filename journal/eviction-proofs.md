@@ -54,4 +54,4 @@ A copy with its original's addresses that starts first has nothing in its files 
 | Include the machine's id or the device number | Both change when a volume moves to another host |
 | Delay deletions, so that the original can object | A copy that starts second could object in the same way, and stop the original |
 
-A block-level clone keeps its inodes. If it also has the original's addresses and starts first, no observation tells it from the original.
+A block-level clone keeps its inodes, so a token also has [the identifier of a device](disk-fingerprints.md). If a clone has those and the original's addresses too, and starts first, no observation tells it from the original.

@@ -66,6 +66,8 @@ a controller outage, in which they must keep acknowledging. The same holds if so
 | A hardware or machine id | After a power loss, volumes and host names may return on other machines, so a changed id cannot stop the election |
 | The inode or birth time of a file | A block-level copy keeps both, and some file systems change them at a mount |
 
+Level 9 uses them after all, with [the identifiers of the devices](disk-fingerprints.md), which narrows that case.
+
 ## Limits
 
 - A cleanly stopped sole replica needs the statement too, because the metadata does not record that a shutdown has completed.

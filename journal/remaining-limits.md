@@ -32,7 +32,7 @@ The metadata log differs only if it has recorded a position after t1. To report 
 fourth replica. If it is the metadata log, writes stop without a controller majority, against promise 5. The interval of 2 s can be shortened (`broker.position.checkpoint.interval.ms`), but not to zero.
 
 Clients do remember the lost offsets, as a fetch position or a gap in a producer's sequence. A broker cannot use that: a client that seeks past the end, or that wrote to a deleted topic of the same name, sends the same request.
-Promise 1 is not affected, because no replica has kept its disk.
+Promise 1 is not affected, because no replica has kept its disk. The argument holds for a rollback in place. Images that are restored as copies [are noticed](disk-fingerprints.md).
 
 ## A bare majority needs most of the witnesses
 
@@ -79,6 +79,7 @@ These could be narrowed or removed. They are costs that were not paid.
 | The high watermark of a Fetch response can be stale | A round trip for each response, as ListOffsets has. |
 | A decision thread that computes without end is noticed after 3 s | A shorter timeout, at the risk of taking a busy controller for a hung one. |
 | Two controllers are not promised to survive a rollback | Checks of that case. Two controllers exist only during a change, and survive no crash either. |
+| The loss of all controller disks loses the last 200 ms of metadata | A sync on brokers before every acknowledgement. Each election, fencing and ISR change would wait for busy data disks, and none could commit without brokers. Not built. |
 | The HTTP endpoints have no authentication, a changed password leaves connections open, and rates of requests and connections are not limited | Those features. [security.md](../docs/security.md) states each. |
 | An overdue log waits for the compaction of overdue logs of similar size | A job, and its memory, for each log. |
 | An index page that fails with EIO fails every log whose search reads it, and a segment of level 4 or earlier lacks the marks that isolate a damaged entry | A second copy of each index, and a rewrite of all segments at the upgrade. |

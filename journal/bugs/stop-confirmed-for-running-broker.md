@@ -9,6 +9,6 @@ because the harmful case is a broker that no node reaches but clients do.
 
 **Cost.** Administrative requests wait for that second if the first look would refuse. The command takes up to 10 s longer for a broker that accepts connections and does not answer.
 
-**Limit.** Nobody hears a suspended process, or one that only other clients reach, and the earlier process of an active broker is not probed.
+**Limit.** Nobody hears a suspended machine ([a suspended process is found](confirmation-of-suspended-process.md)), or one that only other clients reach, and the earlier process of an active broker is not probed.
 
 **Tests.** `HandoverTest.refusesConfirmationWhileControllerHearsFencedBroker` and `refusesConfirmationWhilePeerHearsFencedBroker`; `RecoverCommandTest.refusesConfirmationOfBrokerThatAnswersClients`.

@@ -155,6 +155,7 @@ public final class BrokerNode implements Node {
           int level = delta.image().getFeatures().level();
           runtime.setFeatureLevel(level);
           store.raiseFeatureLevel(level);
+          history.raiseFeatureLevel(level);
         });
     security = new ClientSecurity(runtime, loop, settings, metadata, tokenVerifierFactory);
     observer = RaftObserver.start(runtime, settings, identity, loop, metadata);

@@ -78,6 +78,9 @@ public final class FeatureLevels {
   /** The lowest level whose inventories list the settings that a metadata log has changed. */
   public static final int SETTING_CHANGES = 9;
 
+  /** The lowest level at which a broker notices and reports that its directory is a copy. */
+  public static final int DISK_FINGERPRINTS = 9;
+
   /** The lowest level at which large batches bypass the WAL, which then refers to a segment. */
   public static final int OPEN_SEGMENTS = 7;
 

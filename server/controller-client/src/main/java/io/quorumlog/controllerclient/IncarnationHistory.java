@@ -2,10 +2,14 @@ package io.quorumlog.controllerclient;
 
 import static io.quorumlog.controllerclient.EndedIncarnation.UNKNOWN_POSITION;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Timing;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.Since;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
+import io.quorumlog.runtime.DiskFingerprint;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
@@ -28,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * <p>A process that stops cleanly writes its final position to the file {@code incarnations}. Any
  * copy of the directory that has this entry is newer than that process's last acknowledgement. A
  * process that crashes leaves the position in {@link SharedMemory}, and its successor moves it to
- * the file. After a power loss the position is unknown.
+ * the file. After a power loss the position is unknown. The file's {@link DiskFingerprint} then
+ * tells a restart from a copy of the directory, which may be outdated while its original runs on.
  *
  * <p>A lost entry costs a proof and never creates one, so a damaged file or a full disk does not
  * stop the broker. Confined to the main loop.
@@ -41,7 +46,8 @@ public final class IncarnationHistory {
 
   /** The process that wrote the file, and its predecessors, oldest first. */
   private record Contents(
-      UUID incarnationId, long finalWalPosition, List<EndedIncarnation> predecessors) {}
+      UUID incarnationId, long finalWalPosition, List<EndedIncarnation> predecessors,
+      @Since(value = FeatureLevels.DISK_FINGERPRINTS, ignorable = true) @Nullable DiskFingerprint fingerprint) {}
 
   private static final VersionedFile<Contents> FILE =
       new VersionedFile<>("incarnations", 1, WireCodec.forType(Contents.class));
@@ -51,10 +57,14 @@ public final class IncarnationHistory {
   private final UUID directoryId;
   private final UUID incarnationId;
   private final long recoveredWalPosition;
+  private final DiskFingerprint fingerprint;
   private final List<EndedIncarnation> predecessors;
   private final LongConsumer sharedWalPosition;
   private @Nullable Worker worker;
   private boolean isShuttingDown;
+
+  /** Whether the cluster is known to have the level of fingerprints. The worker reads it too. */
+  private volatile boolean storesFingerprint;
 
   /**
    * Adds this process to the history. Blocks.
@@ -69,6 +79,7 @@ public final class IncarnationHistory {
     this.directoryId = identity.directoryId();
     this.incarnationId = Uuids.createRandomUuid(loop.getRandom());
     this.recoveredWalPosition = recoveredWalPosition;
+    this.fingerprint = NodeIdentity.readFingerprint(runtime.getDisk());
     this.predecessors = readPredecessors();
     // The file is written first, because the new entry replaces the predecessor's position.
     if (!tryWriteFile(UNKNOWN_POSITION)) {
@@ -90,6 +101,14 @@ public final class IncarnationHistory {
 
   List<EndedIncarnation> getPredecessors() {
     return predecessors;
+  }
+
+  /** Stores the fingerprint once the cluster's {@code level} permits it. */
+  public void raiseFeatureLevel(int level) {
+    if (!storesFingerprint && level >= FeatureLevels.DISK_FINGERPRINTS) {
+      storesFingerprint = true;
+      submitWrite();
+    }
   }
 
   /** Must be called after each WAL sync, before anything that it made durable is acknowledged. */
@@ -130,25 +149,35 @@ public final class IncarnationHistory {
             : contents.finalWalPosition();
     List<EndedIncarnation> all = new ArrayList<>(contents.predecessors());
     all.add(new EndedIncarnation(contents.incarnationId(), finalWalPosition, recoveredWalPosition));
+    DiskFingerprint storedFingerprint = contents.fingerprint();
+    storesFingerprint = storedFingerprint != null;
+    if (storedFingerprint != null && fingerprint.isCopyOf(storedFingerprint)) {
+      all.replaceAll(EndedIncarnation::withOtherDisk);
+      if (finalWalPosition == UNKNOWN_POSITION) {
+        LOG.warn(
+            "Data directory {} is a copy of one whose broker had not stopped cleanly, and may lack acknowledged records. A partition with only such replicas waits for an original, or for `quorumlog confirm-stopped`",
+            runtime.getDisk().getPath());
+      }
+    }
     return List.copyOf(all.subList(Math.max(0, all.size() - MAX_PREDECESSOR_COUNT), all.size()));
   }
 
   /** Until the file names this process, its successor ignores the position in shared memory. */
   private void scheduleWriteRetry() {
-    loop.schedule(
-        Timing.RETRY_BACKOFF_NANOS,
-        () -> {
-          if (!isShuttingDown) {
-            getOrCreateWorker()
-                .submit(
-                    () -> {
-                      writeFile(UNKNOWN_POSITION);
-                      return true;
-                    },
-                    _ -> {},
-                    _ -> scheduleWriteRetry());
-          }
-        });
+    loop.schedule(Timing.RETRY_BACKOFF_NANOS, this::submitWrite);
+  }
+
+  private void submitWrite() {
+    if (!isShuttingDown) {
+      getOrCreateWorker()
+          .submit(
+              () -> {
+                writeFile(UNKNOWN_POSITION);
+                return true;
+              },
+              _ -> {},
+              _ -> scheduleWriteRetry());
+    }
   }
 
   /** All writes share one worker, so that a retry cannot replace the final position. */
@@ -160,7 +189,10 @@ public final class IncarnationHistory {
   }
 
   private void writeFile(long finalWalPosition) throws IOException {
-    FILE.write(runtime.getDisk(), new Contents(incarnationId, finalWalPosition, predecessors));
+    FILE.write(
+        runtime.getDisk(),
+        new Contents(incarnationId, finalWalPosition, predecessors, fingerprint),
+        storesFingerprint ? FeatureLevels.DISK_FINGERPRINTS : StoredLevels.IMPLICIT_LEVEL);
   }
 
   /** Returns whether the file was written. */

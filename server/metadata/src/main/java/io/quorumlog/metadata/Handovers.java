@@ -58,7 +58,8 @@ public record Handovers(
 
   /**
    * The processes of one broker that lost their registrations without a proof that they had ended,
-   * the last one by the entry that ends at {@code endOffset}. A field in which they differ is null.
+   * the last one by the entry that ends at {@code endOffset}. A field in which they differ is null,
+   * and so is the address of one that a known copy has replaced.
    */
   public record DetachedProcess(
       long endOffset,

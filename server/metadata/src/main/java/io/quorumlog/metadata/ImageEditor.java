@@ -172,6 +172,8 @@ final class ImageEditor {
           brokerIds.forEach(id -> editHandovers().markStopped(id, brokers.findBroker(id)));
       case MetadataRecord.DetachProcess(int brokerId) ->
           editHandovers().detachProcess(getBroker(brokerId));
+      case MetadataRecord.DetachOriginalProcess(int brokerId) ->
+          editHandovers(FeatureLevels.DISK_FINGERPRINTS).detachOriginalProcess(getBroker(brokerId));
       case MetadataRecord.EndDetachedProcess(int brokerId) ->
           editHandovers().endDetachedProcess(brokerId);
       case MetadataRecord.PresumeRestart(int brokerId) ->

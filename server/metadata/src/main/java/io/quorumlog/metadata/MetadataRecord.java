@@ -143,6 +143,11 @@ public sealed interface MetadataRecord {
   @Since(6)
   record DetachProcess(int brokerId) implements MetadataRecord {}
 
+  /** Like {@link DetachProcess}, if the successor is known to run on a copy of the directory. */
+  @WireTag(95)
+  @Since(9)
+  record DetachOriginalProcess(int brokerId) implements MetadataRecord {}
+
   /** Precedes a {@link RegisterBroker} that succeeds the broker's only detached process. */
   @WireTag(84)
   @Since(6)

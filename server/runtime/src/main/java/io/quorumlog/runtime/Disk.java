@@ -51,6 +51,14 @@ public interface Disk extends DeviceHandle {
     return "";
   }
 
+  /**
+   * Returns the identifiers that the devices below the file system report, if any. They stay equal
+   * on another machine, and a clone of the volume has others.
+   */
+  default List<String> listVolumeIds() throws IOException {
+    return List.of();
+  }
+
   /** Returns the names of the regular files, sorted. */
   List<String> listFiles() throws IOException;
 

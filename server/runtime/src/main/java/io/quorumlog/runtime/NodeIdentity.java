@@ -60,14 +60,16 @@ public record NodeIdentity(Role role, int nodeId, UUID directoryId) {
   }
 
   /**
-   * Returns a value that differs between a data directory and every copy of its files. Blocks.
+   * Returns the fingerprint of the data directory {@code disk}. Blocks.
    *
    * @throws StartupException if the identity of {@code disk} is unreadable
    */
-  public static String readFileIdentity(Disk disk) {
+  public static DiskFingerprint readFingerprint(Disk disk) {
     try {
       NodeIdentity identity = FILE.read(disk);
-      return identity == null ? "" : identity.directoryId + "_" + disk.getFileIdentity(FILE_NAME);
+      return new DiskFingerprint(
+          identity == null ? "" : identity.directoryId + "_" + disk.getFileIdentity(FILE_NAME),
+          disk.listVolumeIds());
     } catch (IOException | MalformedMessageException e) {
       throw createLoadFailure(disk, e);
     }

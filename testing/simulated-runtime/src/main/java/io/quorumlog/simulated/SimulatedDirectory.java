@@ -48,6 +48,11 @@ record SimulatedDirectory(
   }
 
   @Override
+  public List<String> listVolumeIds() {
+    return disk.getVolumeIds();
+  }
+
+  @Override
   public List<String> listFiles() throws IOException {
     disk.beginOperation(Operation.READ, ownerAlive);
     return contents.listFiles();

@@ -44,6 +44,7 @@ public final class SimulatedDisk {
   private final int[] pendingFailureCounts = new int[Operation.values().length];
   private final List<Runnable> stalledActions = new ArrayList<>();
   private String copyName = "";
+  private List<String> volumeIds = List.of("volume");
   private DirectoryContents root = new DirectoryContents();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long minSyncNanos = 150_000;
@@ -181,6 +182,15 @@ public final class SimulatedDisk {
   /** Makes the files those of the copy {@code copyName}. The originals have the empty name. */
   public void setCopyName(String copyName) {
     this.copyName = copyName;
+  }
+
+  /** Sets the identifiers that the devices report. A block-level clone may have other ones. */
+  public void setVolumeIds(List<String> volumeIds) {
+    this.volumeIds = volumeIds;
+  }
+
+  List<String> getVolumeIds() {
+    return volumeIds;
   }
 
   String getCopyName() {

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation;
 
+import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
@@ -222,13 +223,18 @@ public final class ClusterNode {
    * copy has no client endpoint in {@link SimulatedCluster}.
    */
   public ClusterNode startCopy(Simulator simulator, String host) {
-    return startCopy(simulator, host, host);
+    return startCopy(simulator, host, host, _ -> {});
   }
 
-  /** Like {@link #startCopy(Simulator, String)}, with the addresses of {@code advertisedHost}. */
-  public ClusterNode startCopy(Simulator simulator, String host, String advertisedHost) {
+  /**
+   * Like {@link #startCopy(Simulator, String)}, with the addresses of {@code advertisedHost}, after
+   * {@code prepareDisk} has changed the copy.
+   */
+  public ClusterNode startCopy(
+      Simulator simulator, String host, String advertisedHost, Consumer<SimulatedDisk> prepareDisk) {
     SimulatedMachine copyMachine = simulator.addMachine(host);
     copyMachine.getDisk().restoreSnapshot(machine.getDisk().takeSnapshot());
+    prepareDisk.accept(copyMachine.getDisk());
     var copy = new ClusterNode(nodeId, role, copyMachine, settings, history);
     copy.setSetting("listeners", "PLAINTEXT://%s:9092,INTERNAL://%s:9192".formatted(host, host));
     copy.setSetting(

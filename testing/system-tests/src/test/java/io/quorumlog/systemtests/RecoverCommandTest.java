@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorumlog.launcher.Directories;
+import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.launcher.Topology;
 import io.quorumlog.operations.ConnectionOptions;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +158,45 @@ class RecoverCommandTest {
   }
 
   @Test
+  void electsCopiesOfAllDisksOnlyAfterConfirmation() throws Exception {
+    rollBackInPowerLoss(List.of(1, 2, 3), /* isInPlace= */ false);
+    startNodes(CONTROLLER_ID, 1, 2, 3);
+
+    Clients.waitUntil(
+        "recover names the copies",
+        () -> runRecover().output().contains("confirm-stopped --bootstrap-server HOST:PORT 1 2 3"));
+    assertThat(readLog(1)).contains("is a copy of one whose broker had not stopped cleanly");
+    Commands.runQuorumlog(
+            "confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 1, 2, 3)
+        .getSuccessfulOutput();
+
+    produceValue("third");
+    assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("first", "third");
+  }
+
+  @Test
+  void refusesConfirmationOfSuspendedProcessButNotOfProxyWithoutTarget() throws Exception {
+    cluster.getProcesses().signalNodes(List.of(cluster.getNode(3)), Signal.STOP);
+    String server = cluster.getNode(1).getEndpoint().toString();
+    try (Admin admin = ConnectionOptions.connectTo(server)) {
+      Clients.waitUntil(
+          "broker 3 is fenced", () -> admin.describeCluster().nodes().get().size() == 2);
+    }
+    Object[] command = {"confirm-stopped", "--bootstrap-server", server, 3};
+    Commands.runQuorumlog(command).assertFailsWith("broker 3 is not stopped: a process listens");
+
+    cluster.killNode(3);
+    try (var listener =
+        new ServerSocket(cluster.getNode(3).port(), 0, InetAddress.getLoopbackAddress())) {
+      // Like a suspended broker without a watchdog, it accepts no connection.
+      Commands.runQuorumlog(command).assertFailsWith("broker 3 is not stopped: a process listens");
+
+      Thread.startVirtualThread(() -> closeConnections(listener));
+      Commands.runQuorumlog(command).getSuccessfulOutput();
+    }
+  }
+
+  @Test
   void reusesNameOfDeadReplicaAfterConfirmation() throws Exception {
     try (Admin admin = Clients.createAdmin(cluster)) {
       admin.createTopics(List.of(new NewTopic("single", Map.of(0, List.of(3))))).all().get();
@@ -193,6 +234,16 @@ class RecoverCommandTest {
     }
   }
 
+  private static void closeConnections(ServerSocket listener) {
+    try {
+      while (true) {
+        listener.accept().close();
+      }
+    } catch (IOException _) {
+      // The test has closed the listener.
+    }
+  }
+
   private static void relayConnections(ServerSocket listener, int targetPort) {
     try {
       while (true) {
@@ -217,9 +268,23 @@ class RecoverCommandTest {
 
   /** Leaves brokers 1 and 2 running without the value "second", and waits for the diagnosis. */
   private void rollBackTwoBrokersInPowerLoss() throws Exception {
+    rollBackInPowerLoss(List.of(1, 2), /* isInPlace= */ true);
+    startNodes(CONTROLLER_ID, 1, 2);
+    Clients.waitUntil(
+        "the controller names the missing broker",
+        () -> readLog(CONTROLLER_ID).contains("wait for brokers [3]"));
+    assertThat(runClusterCommand("status").output()).contains("wait for brokers [3]");
+  }
+
+  /**
+   * Leaves all nodes stopped, and the disks of {@code brokerIds} without the value "second".
+   *
+   * @param isInPlace whether they keep their fingerprints, as after a rollback by their devices
+   */
+  private void rollBackInPowerLoss(List<Integer> brokerIds, boolean isInPlace) throws Exception {
     // No WAL position is recorded without a controller, so the rollbacks go unnoticed.
     cluster.killNode(CONTROLLER_ID);
-    for (int brokerId : List.of(1, 2)) {
+    for (int brokerId : brokerIds) {
       Commands.runProgram(
               "",
               List.of("cp", "-a"),
@@ -234,16 +299,18 @@ class RecoverCommandTest {
     for (Path file : listSharedMemoryFiles()) {
       Files.delete(file);
     }
-    for (int brokerId : List.of(1, 2)) {
+    for (int brokerId : brokerIds) {
       Path dataDirectory = cluster.getDirectory().getDataDirectory(brokerId);
+      Path image = imageDirectory.resolve("broker-" + brokerId);
+      if (isInPlace) {
+        Files.move(
+            dataDirectory.resolve("identity"),
+            image.resolve("identity"),
+            StandardCopyOption.ATOMIC_MOVE);
+      }
       Directories.deleteRecursively(dataDirectory);
-      Files.move(imageDirectory.resolve("broker-" + brokerId), dataDirectory);
+      Files.move(image, dataDirectory);
     }
-    startNodes(CONTROLLER_ID, 1, 2);
-    Clients.waitUntil(
-        "the controller names the missing broker",
-        () -> readLog(CONTROLLER_ID).contains("wait for brokers [3]"));
-    assertThat(runClusterCommand("status").output()).contains("wait for brokers [3]");
   }
 
   /** Returns the files of this cluster's brokers, each of which names its data directory. */

@@ -3,12 +3,14 @@ package io.quorumlog.operations;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.metadata.BrokerConfigs;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +27,10 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "confirm-stopped",
     description =
-        "States that no fenced, unregistered or replaced process of these brokers runs, so that their partitions and deleted topics' names can go to other brokers. It is refused while a node or this command reaches the broker. A process that is only cut off or suspended may then acknowledge writes that are lost.")
+        "States that no fenced, unregistered or replaced process of these brokers runs, so that their partitions and deleted topics' names can go to other brokers. It is refused while a node or this command reaches the broker, or finds its process suspended. A process that is only cut off, or whose machine is suspended, may then acknowledge writes that are lost.")
 public final class ConfirmStoppedCommand implements Callable<Integer> {
+  private static final int PROBE_TIMEOUT_MILLIS = 3000;
+
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Parameters(
@@ -60,23 +64,60 @@ public final class ConfirmStoppedCommand implements Callable<Integer> {
     brokers.stream()
         .filter(broker -> !broker.isFenced())
         .forEach(broker -> skippedEndpoints.add(getEndpoint(broker)));
-    Map<Node, CompletableFuture<Boolean>> probesByBroker = new LinkedHashMap<>();
-    for (Node broker : brokers) {
-      if (brokerIds.contains(broker.id()) && !skippedEndpoints.contains(getEndpoint(broker))) {
-        probesByBroker.put(
-            broker,
-            CompletableFuture.supplyAsync(
-                () -> servesCluster(getEndpoint(broker), clusterId), Thread::startVirtualThread));
+    List<CompletableFuture<Optional<String>>> probes =
+        brokers.stream()
+            .filter(broker -> brokerIds.contains(broker.id()))
+            .filter(broker -> !skippedEndpoints.contains(getEndpoint(broker)))
+            .map(
+                broker ->
+                    CompletableFuture.supplyAsync(
+                        () -> findRefusal(broker, clusterId), Thread::startVirtualThread))
+            .toList();
+    for (CompletableFuture<Optional<String>> probe : probes) {
+      Optional<String> refusal = probe.join();
+      if (refusal.isPresent()) {
+        throw new StartupException(refusal.get());
       }
     }
-    probesByBroker.forEach(
-        (broker, probe) -> {
-          if (probe.join()) {
-            throw new StartupException(
-                "broker %d is not stopped: it answers clients at %s. Stop it, or reconnect it to the controllers"
-                    .formatted(broker.id(), getEndpoint(broker)));
-          }
-        });
+  }
+
+  private Optional<String> findRefusal(Node broker, String clusterId) {
+    Endpoint endpoint = getEndpoint(broker);
+    if (isSuspended(endpoint)) {
+      return Optional.of(
+          "broker %d is not stopped: a process listens at %s and does not serve, as if suspended. Kill it, or resume it. If that is only a proxy, stop the proxy, or set the cluster default %s with kafka-configs.sh"
+              .formatted(broker.id(), endpoint, BrokerConfigs.CONFIRM_STOPPED.key()));
+    }
+    return servesCluster(endpoint, clusterId)
+        ? Optional.of(
+            "broker %d is not stopped: it answers clients at %s. Stop it, or reconnect it to the controllers"
+                .formatted(broker.id(), endpoint))
+        : Optional.empty();
+  }
+
+  /**
+   * The kernel accepts connections for a suspended process, and its watchdog may reset them. A
+   * running one, or a proxy without a target, closes a connection whose input has ended.
+   */
+  private static boolean isSuspended(Endpoint endpoint) {
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), PROBE_TIMEOUT_MILLIS);
+      return !isClosedByPeer(socket);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Returns false after a timeout or a reset. */
+  private static boolean isClosedByPeer(Socket socket) {
+    try {
+      socket.setSoTimeout(PROBE_TIMEOUT_MILLIS);
+      socket.shutdownOutput();
+      var _ = socket.getInputStream().read();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private boolean servesCluster(Endpoint endpoint, String clusterId) {

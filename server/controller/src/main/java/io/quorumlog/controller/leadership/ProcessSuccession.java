@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A final WAL position proves that a process has ended: it wrote that position at its shutdown,
  * or its successor read it from the same kernel's memory while holding the directory's lock. A
  * power loss leaves no proof. A process that has its predecessor's current directory and its
- * address is therefore presumed to be a restart.
+ * address is therefore presumed to be a restart, unless it reports that the directory is a copy.
  */
 final class ProcessSuccession {
   private ProcessSuccession() {}
@@ -50,7 +50,11 @@ final class ProcessSuccession {
                 && !(diskCheck instanceof DiskCheck.RolledBack))) {
       records.add(new MetadataRecord.DetachProcess(request.brokerId()));
     } else if (previous != null && !hasEnded(request, previous.incarnationId(), false)) {
-      isRestartPresumed = true;
+      if (isOnOtherDisk(image, request, previous)) {
+        records.add(new MetadataRecord.DetachOriginalProcess(request.brokerId()));
+      } else {
+        isRestartPresumed = true;
+      }
     }
     if (isRestartPresumed
         && image.getFeatures().level() >= FeatureLevels.RECORDS_PRESUMED_RESTARTS) {
@@ -66,6 +70,14 @@ final class ProcessSuccession {
   private static boolean precedesConversion(ClusterImage image, BrokerRegistration broker) {
     return image.getFeatures().getBrokerRange(broker.brokerId()).maxLevel()
         < FeatureLevels.MIN_SUPPORTED;
+  }
+
+  private static boolean isOnOtherDisk(
+      ClusterImage image, Register request, BrokerRegistration previous) {
+    return image.getFeatures().level() >= FeatureLevels.DISK_FINGERPRINTS
+        && request.predecessors().stream()
+            .filter(EndedIncarnation::ranOnOtherDisk)
+            .anyMatch(predecessor -> predecessor.incarnationId().equals(previous.incarnationId()));
   }
 
   private static boolean hasEnded(

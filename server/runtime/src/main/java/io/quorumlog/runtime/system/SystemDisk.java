@@ -168,6 +168,11 @@ final class SystemDisk implements Disk {
     return Files.getAttribute(path, "unix:ino") + "_" + Files.getAttribute(path, "creationTime");
   }
 
+  @Override
+  public List<String> listVolumeIds() throws IOException {
+    return BlockDevices.SYSTEM.listDeviceIds((Long) Files.getAttribute(directory, "unix:dev"));
+  }
+
   /** Throws on an I/O error, which {@link Files#exists} would report as an absent file. */
   @Override
   public boolean containsFile(String name) throws IOException {

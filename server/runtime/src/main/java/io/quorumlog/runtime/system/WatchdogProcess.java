@@ -101,10 +101,14 @@ final class WatchdogProcess {
     } else if ((WatchdogTable.getKind(entry) != SocketKind.CLIENT_WITH_UNREPEATABLE_REQUESTS
             || isSendQueueEmpty(socket))
         && table.replaceEntry(descriptor, entry, -entry)) {
-      // Unlike shutdown(2), this also discards the requests that the broker has not read.
-      var _ = Libc.callFunction("connect", socket, unspecifiedAddress.address(), SOCKADDR_BYTES);
+      sendReset(socket);
     }
     var _ = Libc.callFunction("close", socket);
+  }
+
+  /** Unlike shutdown(2), this also discards the requests that the broker has not read. */
+  private void sendReset(int socket) throws IOException {
+    var _ = Libc.callFunction("connect", socket, unspecifiedAddress.address(), SOCKADDR_BYTES);
   }
 
   private boolean isSendQueueEmpty(int socket) throws IOException {
@@ -119,6 +123,8 @@ final class WatchdogProcess {
       if (connection < 0) {
         return;
       }
+      // The command confirm-stopped tells a frozen broker from a proxy by the reset.
+      sendReset(connection);
       var _ = Libc.callFunction("close", connection);
     }
   }

@@ -140,7 +140,7 @@ class HandoverTest {
   }
 
   @Test
-  @ExpectedToFail("no node can tell a suspended broker from a stopped one")
+  @ExpectedToFail("only the command probes for a suspended broker, and needs its kernel to run")
   void refusesConfirmationOfSuspendedBroker() {
     scenario.getMachine(1).pause();
     scenario.runForMillis(10_000);
@@ -257,6 +257,19 @@ class HandoverTest {
   }
 
   @Test
+  void electsCloneOnOtherVolumeAtAddressOfSoleReplicaOnlyAfterConfirmation() {
+    TopicPartition partition = scenario.cluster.createPartition("sole", List.of(1));
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
+    scenario.cluster.waitUntil("broker 1 is fenced", () -> scenario.cluster.isFenced(1));
+    startCopyAtAddressOfBroker1("clone");
+
+    assertThat(scenario.cluster.getLeaderId(partition)).isEqualTo(PartitionState.NO_LEADER);
+    stopAndConfirm(1);
+    scenario.cluster.waitUntil(
+        "the clone leads", () -> scenario.cluster.getLeaderId(partition) == 1);
+  }
+
+  @Test
   @ExpectedToFail("the controllers receive the same messages after a power loss of the replica")
   void electsNoCopyThatHasTakenTheAddressOfSoleReplica() {
     TopicPartition partition = scenario.cluster.createPartition("sole", List.of(1));
@@ -365,14 +378,19 @@ class HandoverTest {
     scenario.runForMillis(5000);
   }
 
-  /** The copy reaches the nodes that its original does not, and they reach it at that address. */
+  /** That copy has its original's volume id. */
   private void startCopyAtAddressOfBroker1() {
+    startCopyAtAddressOfBroker1("volume");
+  }
+
+  /** The copy reaches the nodes that its original does not, and they reach it at that address. */
+  private void startCopyAtAddressOfBroker1(String volumeId) {
     SimulatedMachine original = scenario.getMachine(1);
     SimulatedMachine copy =
         scenario
             .cluster
             .getBroker(1)
-            .startCopy(scenario.simulator, "copy", original.getHost())
+            .startCopy(scenario.simulator, "copy", original.getHost(), disk -> disk.setVolumeIds(List.of(volumeId)))
             .getMachine();
     scenario.network.setDnsRecord(original, copy);
     scenario.network.partition(

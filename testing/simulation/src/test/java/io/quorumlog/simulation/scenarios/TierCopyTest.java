@@ -80,8 +80,33 @@ class TierCopyTest {
     checkOwner();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void changesNoObjectIfCloneOnOtherVolumesStartsFirstAtSameAddresses(Removal removal) {
+    tier.stopNodes();
+    Runnable restoreOriginal = tier.saveDisks();
+
+    setVolumeIds("clone");
+    checkCopy(removal);
+
+    setVolumeIds("volume");
+    restoreOriginal.run();
+    checkOwner();
+  }
+
   @Test
-  @ExpectedToFail("a block-level clone that starts first equals a restart in every respect")
+  void keepsOwnershipWhileVolumesChangeOneDeviceAtATime() {
+    tier.stopNodes();
+    setVolumeIds("added", "volume");
+    checkOwner();
+
+    tier.stopNodes();
+    setVolumeIds("added");
+    checkOwner();
+  }
+
+  @Test
+  @ExpectedToFail("a clone with its original's volume ids equals a restart in every respect")
   void changesNoObjectIfCloneStartsFirstAtSameAddresses() {
     tier.stopNodes();
 
@@ -96,7 +121,7 @@ class TierCopyTest {
     restoreSnapshot.run();
     setCopyName("copy");
     scenario.getDisk(5).wipe();
-    tier.startNodes();
+    startCopiedNodes();
     tier.moveReplicas(5, 2, 1);
     tier.stopNodes();
     checkCopy(Removal.DELETE_RECORDS);
@@ -106,7 +131,7 @@ class TierCopyTest {
   void resumesUploadsAfterRestoreOnceOperatorHasRemovedClaims() {
     tier.stopNodes();
     setCopyName("restored");
-    tier.startNodes();
+    startCopiedNodes();
     scenario.runForMillis(1000);
     assertThat(tier.getStatistics(1).foreignClaimCount()).isPositive();
 
@@ -273,7 +298,7 @@ class TierCopyTest {
 
   private void checkCopy(Removal removal) {
     Set<String> keys = Set.copyOf(tier.store.getObjects().keySet());
-    tier.startNodes();
+    startCopiedNodes();
     scenario.produceValues(Scenario.createValues("copy", 10));
     scenario.runForMillis(3000);
     assertThat(tier.readValues()).hasSize(20).startsWith(values.getFirst());
@@ -292,6 +317,14 @@ class TierCopyTest {
     tier.stopNodes();
   }
 
+  /** The brokers had lost power, so their copies lead only after {@code confirm-stopped}. */
+  private void startCopiedNodes() {
+    scenario.startStoppedNodes();
+    tier.recovery.waitUntilServingClients(1, 2, 3, 4, 5);
+    tier.recovery.confirmReplacedProcesses();
+    scenario.waitUntilConverged();
+  }
+
   private void checkOwner() {
     tier.startNodes();
     values.addAll(tier.produceRemoteValues("owner", 10));
@@ -308,6 +341,13 @@ class TierCopyTest {
 
   private void setCopyName(String copyName) {
     scenario.cluster.getNodes().forEach(node -> node.getMachine().getDisk().setCopyName(copyName));
+  }
+
+  private void setVolumeIds(String... volumeIds) {
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().getDisk().setVolumeIds(List.of(volumeIds)));
   }
 
   private void setControllerPort(int port) {
