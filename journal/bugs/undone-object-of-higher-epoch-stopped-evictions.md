@@ -6,7 +6,7 @@
 
 **Cause.** A leader rejected no object of a higher epoch, because it could be a successor's.
 
-**Fix.** As for deletion markers, a barrier after the listing proves that the leader had no successor, so it may reject what it has listed.
+**Fix.** As for deletion markers, a barrier after the listing proves that the leader had no successor, so it may reject what it has listed, and delete that with its records.
 Epochs then no longer give the order of uploads, which kept two leaders from rejecting each other's choice. So a replacement must now be the rejecting leader's own upload. `spec/eviction-proof.pml` passes with that rule.
 
 **Cost.** A rejection uploads the object's range again, even if another leader's equal object covers it.

@@ -14,7 +14,9 @@ import java.util.UUID;
  * @param ranOnOtherDisk whether the data directory is a copy of the one on which it ran
  */
 public record EndedIncarnation(
-    UUID incarnationId, long finalWalPosition, long recoveredWalPosition,
+    UUID incarnationId,
+    long finalWalPosition,
+    long recoveredWalPosition,
     @Since(value = FeatureLevels.DISK_FINGERPRINTS, ignorable = true) boolean ranOnOtherDisk) {
   public static final long UNKNOWN_POSITION = -1;
 

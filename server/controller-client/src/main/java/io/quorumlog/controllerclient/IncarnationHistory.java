@@ -46,8 +46,11 @@ public final class IncarnationHistory {
 
   /** The process that wrote the file, and its predecessors, oldest first. */
   private record Contents(
-      UUID incarnationId, long finalWalPosition, List<EndedIncarnation> predecessors,
-      @Since(value = FeatureLevels.DISK_FINGERPRINTS, ignorable = true) @Nullable DiskFingerprint fingerprint) {}
+      UUID incarnationId,
+      long finalWalPosition,
+      List<EndedIncarnation> predecessors,
+      @Since(value = FeatureLevels.DISK_FINGERPRINTS, ignorable = true)
+          @Nullable DiskFingerprint fingerprint) {}
 
   private static final VersionedFile<Contents> FILE =
       new VersionedFile<>("incarnations", 1, WireCodec.forType(Contents.class));

@@ -80,7 +80,11 @@ final class DiskToken {
   void checkForeignDisk(Consumer<@Nullable Boolean> callback) {
     client.listDirectory(
         getPrefix(),
-        names -> callback.accept(names == null ? null : !names.isEmpty() && Collections.disjoint(names, tokenNames)));
+        names ->
+            callback.accept(
+                names == null
+                    ? null
+                    : !names.isEmpty() && Collections.disjoint(names, tokenNames)));
   }
 
   private String getPrefix() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +128,9 @@ final class ObjectCatalog {
     supersededObjects.retainAll(listedObjects);
     listedObjects.addAll(futureObjects);
     differentObjects.retainAll(listedObjects);
-    foreignObjects.retainAll(listedObjects);
+    if (!foreignObjects.isEmpty()) {
+      foreignObjects.retainAll(streamNamedObjects().collect(Collectors.toSet()));
+    }
     selectSpans();
   }
 
@@ -330,9 +333,17 @@ final class ObjectCatalog {
     return markers.stream().filter(this::mayBeFromSuccessor).toList();
   }
 
-  /** Like {@link #listPossibleSuccessorMarkers}, for the objects above the start offset. */
+  /**
+   * Like {@link #listPossibleSuccessorMarkers}, for objects, also those that only a marker names.
+   */
   List<RemoteObject> listPossibleSuccessorObjects() {
-    return streamLocalCandidates().filter(this::mayBeFromSuccessor).toList();
+    return streamNamedObjects().filter(this::mayBeFromSuccessor).toList();
+  }
+
+  private Stream<RemoteObject> streamNamedObjects() {
+    return Stream.concat(
+        Stream.concat(objects.stream(), futureObjects.stream()),
+        Stream.concat(rejections.stream(), undoneRejections.stream()).map(RejectionMarker::object));
   }
 
   /** Records that this leader had no successor when the arguments were listed. */
@@ -371,7 +382,7 @@ final class ObjectCatalog {
   List<RemoteObject> listDeletableObjects(DeletionMarker marker, int maxCount) {
     return objects.stream()
         .takeWhile(object -> object.startOffset() < marker.earliestOffset())
-        .filter(object -> marker.coversRecords(object.endOffset(), object.uploaderEpoch()))
+        .filter(object -> isDeletable(object, marker))
         .limit(maxCount)
         .toList();
   }
@@ -379,13 +390,14 @@ final class ObjectCatalog {
   /** Returns up to {@code maxCount} rejections whose objects {@code marker} has let go. */
   List<RejectionMarker> listDeletableRejections(DeletionMarker marker, int maxCount) {
     return Stream.concat(rejections.stream(), undoneRejections.stream())
-        .filter(
-            rejection ->
-                marker.coversRecords(
-                    rejection.object().endOffset(), rejection.object().uploaderEpoch()))
+        .filter(rejection -> isDeletable(rejection.object(), marker))
         .filter(rejection -> !objects.contains(rejection.object()))
         .limit(maxCount)
         .toList();
+  }
+
+  private boolean isDeletable(RemoteObject object, DeletionMarker ownMarker) {
+    return object.endOffset() <= ownMarker.earliestOffset() && !mayBeFromSuccessor(object);
   }
 
   boolean containsMarker(DeletionMarker marker) {

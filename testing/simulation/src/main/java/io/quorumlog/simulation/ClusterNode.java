@@ -1,6 +1,5 @@
 package io.quorumlog.simulation;
 
-import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.broker.BrokerNode;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
@@ -19,6 +18,7 @@ import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
+import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.SimulatedObjectStore;
 import io.quorumlog.simulated.Simulator;
@@ -231,7 +231,10 @@ public final class ClusterNode {
    * {@code prepareDisk} has changed the copy.
    */
   public ClusterNode startCopy(
-      Simulator simulator, String host, String advertisedHost, Consumer<SimulatedDisk> prepareDisk) {
+      Simulator simulator,
+      String host,
+      String advertisedHost,
+      Consumer<SimulatedDisk> prepareDisk) {
     SimulatedMachine copyMachine = simulator.addMachine(host);
     copyMachine.getDisk().restoreSnapshot(machine.getDisk().takeSnapshot());
     prepareDisk.accept(copyMachine.getDisk());

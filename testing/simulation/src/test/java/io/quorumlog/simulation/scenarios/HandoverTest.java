@@ -390,7 +390,11 @@ class HandoverTest {
         scenario
             .cluster
             .getBroker(1)
-            .startCopy(scenario.simulator, "copy", original.getHost(), disk -> disk.setVolumeIds(List.of(volumeId)))
+            .startCopy(
+                scenario.simulator,
+                "copy",
+                original.getHost(),
+                disk -> disk.setVolumeIds(List.of(volumeId)))
             .getMachine();
     scenario.network.setDnsRecord(original, copy);
     scenario.network.partition(

@@ -382,7 +382,7 @@ class TierFaultTest {
 
   @Test
   void collectsUploadThatArrivesAfterItsRecordsWereDeleted() {
-    store.holdRequests((operation, _) -> operation == Operation.PUT);
+    store.holdRequests((operation, key) -> operation == Operation.PUT && key.endsWith(".log"));
     scenario.produceValues(Scenario.createValues("value", 10));
     scenario.cluster.waitUntil("an upload hangs", () -> store.getHeldRequestCount() > 0);
     scenario.crashAndFence(1);

@@ -336,6 +336,11 @@ class TierProofTest {
     tier.waitUntilEvicted();
     tier.moveReplicas(4, 5, 1);
     assertThat(readCommittedKeys()).isEmpty();
+
+    tier.recovery.deleteRecordsBefore(scenario.getLog(4).getEndOffset());
+    scenario.cluster.waitUntil(
+        "the objects and their markers are gone",
+        () -> tier.listTopicKeys().stream().allMatch(key -> key.endsWith(".deleted")));
   }
 
   @Test
