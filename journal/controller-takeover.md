@@ -81,3 +81,11 @@ Nothing was changed here.
 ## Tests
 
 With its change undone, each of these failed: `VoterLinkTest`, and in `ElectionTest` the cases of a loading first candidate, a backlog of several slices, and an election without a refused connection.
+
+## The first change among thousands of topics
+
+On 400 loaded brokers, the next change took 60 and 92 in a later run, against 395 before it. No change was made for that, so the difference is not explained.
+
+With 300 **simulated** brokers and 3,000 topics, the first configuration change after a takeover took 31 of CPU time. Its heap check needs the replica counts, and had the placer prepare a whole request for them,
+which derives the placement hints of every topic. It now only updates the counts. In `TakeoverCostTest`, with 2,000 topics, that change allocated 23 times as much as with two topics, and now under twice as much.
+The first creation of a topic still pays for the hints.
