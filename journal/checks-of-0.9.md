@@ -22,7 +22,6 @@ although each fix had passed its own test, its script and the seeds. Most regres
 
 ## Leads that were read and not run
 
-- Over 60 registrations and a takeover within as many seconds put the broker epoch ahead of the clock, which skips about 2^23 epochs without a clock fault. Some 220 of those would end the skips.
 - librdkafka's retry of a compacted batch in a `LogAppendTime` topic should now be fatal, where Kafka succeeds.
 - Below the min ISR, `answerStableHeartbeat` does not reset a member's recorded silence.
 - `EvictionProofs.startCheck` loads whole objects, whatever the leader's heap.

@@ -103,7 +103,9 @@ class SingleEntryFailoverTest {
   void fencesCrashedBrokerOnFirstReportOfLostLinkEvenIfThatIsLate() {
     scenario.simulator.runFor(Duration.ofSeconds(4));
     scenario.getMachine(2).stallEventLoop("broker", Duration.ofMillis(100));
-    scenario.getMachine(3).stallEventLoop("broker", Duration.ofSeconds(1));
+    for (int brokerId = 3; brokerId <= 5; brokerId++) {
+      scenario.getMachine(brokerId).stallEventLoop("broker", Duration.ofSeconds(1));
+    }
 
     scenario.getMachine(1).crash();
 
