@@ -82,7 +82,7 @@ On 400 real brokers, three restarted ones needed 2 to 3 s from their registratio
 
 | Obstacle | Measurement | What could remove it |
 |---|---|---|
-| One thread plans the ten batches | 320 to 550 in the runs above. In a new JVM it takes 555 of CPU time and later 265, with a flat profile. A fifth of that, the log line's counts, now runs on a worker | Planning cells in parallel |
+| One thread plans the ten batches | 320 to 520 in the runs above. In a new JVM it takes 555 of CPU time and later 265, with a flat profile. A fifth of that, the log line's counts, now runs on a worker | Planning cells in parallel |
 | Every broker receives every batch | The fencing had 850 kB in the trace, so 667 survivors receive 570 MB. The last simulated broker had it 410 to 590 after the first | Compressed responses, or serving each batch's own cells first |
 | Every broker applies every batch | 105 of CPU time in a new JVM, and 60 later | [Lazy application](partition-groups.md#options) |
 
