@@ -3,6 +3,7 @@ package io.quorumlog.replication.isr;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.metadata.MetadataDelta;
+import io.quorumlog.replication.ConfirmationDelay;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.Peers;
 import io.quorumlog.runtime.PauseAwareClock;

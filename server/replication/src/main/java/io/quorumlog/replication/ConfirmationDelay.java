@@ -1,4 +1,4 @@
-package io.quorumlog.replication.isr;
+package io.quorumlog.replication;
 
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.BrokerRegistration.State;
