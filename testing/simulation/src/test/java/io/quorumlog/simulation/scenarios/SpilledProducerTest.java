@@ -2,6 +2,8 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulation.ClusterBuilder;
 import io.quorumlog.simulation.check.Observation;
 import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.ProducerBatch;
@@ -21,12 +23,7 @@ class SpilledProducerTest {
   /** More than one chunk holds. */
   private static final int SNAPSHOT_PRODUCER_COUNT = 1100;
 
-  private final Scenario scenario =
-      new Scenario(
-          Scenario.createBuilder()
-              .voterCount(3)
-              .setting("log.cache.bytes", 2048)
-              .setting("leader.failback.delay.ms", 1000));
+  private Scenario scenario = new Scenario(createBuilder());
 
   @Test
   void newLeaderRecognizesRetriesAndAppendsPipelinedBatchesInOrder() {
@@ -106,9 +103,17 @@ class SpilledProducerTest {
     }
   }
 
+  /** About a third of the seeds store the retry again. */
   @Test
   @ExpectedToFail("the rebuild reads the producers from the batches that the log still has")
   void leaderAloneInItsIsrRecognizesRetryOfDeletedBatchAfterLosingProducers() {
+    for (int seed = 1; seed <= 20; seed++) {
+      scenario = new Scenario(createBuilder().build(new Simulator(seed)));
+      checkRetryOfDeletedBatchAfterLosingProducers();
+    }
+  }
+
+  private void checkRetryOfDeletedBatchAfterLosingProducers() {
     List<ProducerBatch> batches = produceFirstBatches(0, PRODUCER_COUNT);
     scenario.client.deleteRecords(1, scenario.partition, PRODUCER_COUNT, _ -> {});
     scenario.runForMillis(1000);
@@ -216,6 +221,13 @@ class SpilledProducerTest {
 
   private PartitionLog getPartitionLog(int brokerId) {
     return (PartitionLog) scenario.getLog(brokerId);
+  }
+
+  private static ClusterBuilder createBuilder() {
+    return Scenario.createBuilder()
+        .voterCount(3)
+        .setting("log.cache.bytes", 2048)
+        .setting("leader.failback.delay.ms", 1000);
   }
 
   private List<ProducerBatch> produceFirstBatches(int firstProducerId, int producerCount) {
