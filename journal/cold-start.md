@@ -61,7 +61,7 @@ Native calls are slower, which a checkpoint with many producers would feel, so `
 
 **Metadata.** A broker wrote a snapshot only after 2 to 4 MB of entries, and replayed all of them in cold code. Loading a snapshot of 200,000 partitions on simulated brokers takes 170 to 200 of the loop's CPU time, and it has 1 MB.
 With a million scattered partitions, 22 MB of snapshot took 830 and 10 MB of entries 1,200. `EarlySnapshots` now writes one when the entries exceed 128 KB and a quarter of the snapshot.
-It waits 10 to 40 s first, because a lower limit alone would have every broker encode its image during a rack's failover. `ReplicationTest` counts the replayed entries. **The gain was not timed:** it needs the history of a large cluster under load.
+It waits 10 to 40 s first, because a lower limit alone would have every broker encode its image during a rack's failover. `ReplicationTest` counts the replayed entries. Beside 400 simulated brokers, three restarts with 3.3 MB of entries used 2,574, 2,496 and 2,436 of CPU time, and the next three, from the early snapshot, 2,122, 2,003 and 2,161. Those entries were mostly topic creations.
 The training run now writes and loads snapshots too.
 
 ## The warm-up under the first load
@@ -69,6 +69,19 @@ The training run now writes and loads snapshots too.
 A new cluster is idle for some tens of seconds, so each machine runs its brokers' [warm-ups](jit-warmup.md) in turn, and one is under way when the load arrives. It went on for as long as its steps made progress, with two cores, in the heap of a broker that was itself cold.
 It is now cancelled when the machine is over 85% busy and other processes alone exceed the limit for its start. It is tried three times.
 This and C2 are the likely causes of the 34 s, but **that stall was not reproduced:** the longest write of the run above was 4.4 s, and the old run left no trace.
+
+## Wall time
+
+On a quiet machine of 32 cores: 18 brokers, each rack on 3 cores, 90,000 records/s without a warm-up for 18 s, and then a rack's crash for 4 s. The new build lacked the changes to reflection and snapshots.
+
+| Three alternating runs | Before | After |
+|---|---|---|
+| The whole run, s | Stopped at the limit of 70 each time, **so without figures** | 67, 65, 63 |
+| Longest cold write: stock; lean | | 1,122, 537, 545; 1,655, 614, 684 |
+| The rack's loss: writable; stall | | 869, 549, 814; 1,233, 775, 1,075 |
+| Its return: serving; full ISRs | | 5,723, 4,199, 4,300; 10,405, 8,170, 7,705 |
+
+So no single stage has a measured gain in wall time. Nor was it compared whether a first failover is slower with less optimized code.
 
 ## What stands in the way
 
