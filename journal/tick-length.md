@@ -26,6 +26,15 @@ Without steal, fetching every 32 ms cost 0.09 cores more than every 64. So **fet
 A third of the p50 goes for 11% more of those cores. The p99 hardly changes, because it is waits for cores and pauses. A tick of 8 ms gains nothing under steal.
 On two cores without idle time, 16 ms was worse than 32 (p50 786, 545, 344, 256 against 385, 186, 161, 87), which is why the stretch stays.
 
+The rule itself gains less than the forced interval, because acknowledgements often exceed 16 ms under steal. Quiet, it alternated with its parent, three times, with 10% steal. These are seconds 29 to 39 from cold, over all [scheduler settings](#scheduler-settings). Five of the parent's 18 clusters missed their start.
+
+| Build | p50: median (range) | p99: median (range) | p99 with C2 at nice 10 |
+|---|---|---|---|
+| Parent | 37 (37 to 50) | 153 (79 to 313) | 93, 84 |
+| New rule | 31 (25 to 61) | 127 (80 to 504) | 125, 124, 114 |
+
+**So the p50 falls by a sixth, and the p99 is not shown to improve.** In the last column it is worse.
+
 ## After a leader change
 
 | | Before | Now |
@@ -35,6 +44,15 @@ On two cores without idle time, 16 ms was worse than 32 (p50 786, 545, 344, 256 
 | A busy machine | The full interval | A quarter of it for 500 ms: 4, 8 or 16 ms. Fetches keep theirs |
 
 No tick at all was rejected for busy machines, because a rack's loss reaches every broker at once. In `TickTest` (simulated, a tick of 20 ms), a crash and five writes in sequence took 100 ms before, and take under 40.
+
+**Real brokers did not show that gain.** Shared, on an overloaded machine, with all three changes and one kill per run, 34 s from cold:
+
+| Build | p50; p99 before the kill | From the applied fencing until reconciled | Writable | Stall |
+|---|---|---|---|---|
+| Parent | 37; 93 and 40; 111 and 38; 79 | 214, 213, 254 | 589, 390, 524 | 397, 399, 439 |
+| Now | 23; 80 and 44; 135 and 44; 179 | 213, 239, 246 | 437, 551, 463 | 427, 401, 449 |
+
+There all six brokers handle the failover on the same three cores, with cold code, so the tick is probably not what they wait for. That was not traced. The last two runs of the new build had under half as much idle time as the other four.
 
 ## The phase
 
@@ -78,10 +96,15 @@ Checkpoints keep their priority: in `SCHED_IDLE`, the step between those two had
 **One session for a machine's brokers is the best remaining lead.** It also gives the tunnel as much weight as all brokers together, and that was not separated. It was not built: a restarted broker cannot join a session, and one session per node
 [protects them from a client](broker-failover.md) with hundreds of threads.
 
+## The buffer accounting
+
+It costs nothing measurable. Side by side on the same shared cores, at 15,000 records/s each, 0.8.0's loops took 0.62, 0.72 and 0.69 cores, and those of e7f45f4b 0.60, 0.69 and 0.69.
+`bench bulk` on tmpfs and five shared cores took 8.8, 11.4 and 9.2 CPU-seconds per GB with 0.8.0, and 8.0, 10.2 and 10.1 with bb5dd0e4, alternately. The rates were 500, 398 and 475 MB/s against 536, 427 and 350.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
 |---|---|
 | The thread switches are still there | A sync on the loop would stall it with the disk. Submitting it through io_uring, or acknowledging from the sync worker, was not tried |
 | The loop's profile is flat | Of a broker's samples, Produce requests take 14%, followers' appends 11%, acknowledgements 5%, Fetch responses 4% and socket calls 7%. No method stands out, and it allocates 16 MB/s with no site above 5% |
-| A write waits for the slowest of its leader's peers | With 10% steal the p99 stayed at 70 to 100 for every tick from 8 to 32 ms |
+| A write waits for the slowest of its leader's peers | With 10% steal the median p99 stayed near 90 to 100 for every tick from 8 to 32 ms |
