@@ -72,18 +72,25 @@ This and C2 are the likely causes of the 34 s, but **that stall was not reproduc
 
 ## Wall time
 
-On a quiet machine of 32 cores: 18 brokers, each rack on 3 cores, 90,000 records/s without a warm-up for 18 s, and then a rack's crash for 4 s. The new build lacked the changes to reflection and snapshots.
+All changes together, alternating on a quiet machine: 18 brokers, 90,000 records/s for 10 s without a warm-up, and then a rack's crash for 3 s. The six restarted brokers had 4 cores of their own.
+By a mistake in the pinning, all other nodes shared 8 cores instead of 20, and saturated them. Every record was correct, and no live broker was fenced.
 
-| Three alternating runs | Before | After |
+| Three runs each | Before | After |
 |---|---|---|
-| The whole run, s | Stopped at the limit of 70 each time, **so without figures** | 67, 65, 63 |
-| Longest cold write: stock; lean | | 1,122, 537, 545; 1,655, 614, 684 |
-| The rack's loss: writable; stall | | 869, 549, 814; 1,233, 775, 1,075 |
-| Its return: serving; full ISRs | | 5,723, 4,199, 4,300; 10,405, 8,170, 7,705 |
+| The cluster serves, s | 11.3, 9.8, 9.6 | 6.8, 7.3, 8.1 |
+| Topics writable, s | 3.4, 2.7, 2.8 | 1.7, 1.7, 1.7 |
+| The longest cold write: stock | 1,253, 795, 750 | 631, 872, 537 |
+| The same: lean | 1,688, 844, 831 | 651, 1,597, 696 |
+| The rack's loss: writable | 630, 968, 539 | 617, 576, 746 |
+| Its stall | 1,343, 893, 630 | 824, 722, 920 |
+| Its return: serving | 4,159, 5,786, 4,285 | 3,306, 3,727, 3,641 |
+| Full ISRs | 7,182, 8,365, 8,292 | 5,153, 5,296, 5,277 |
+| The stall at the return | 341, 272, 298 | 464, 189, 251 |
 
-So no single stage has a measured gain in wall time. Nor was it compared whether a first failover is slower with less optimized code.
+The start and the return gain. The stalls and the failover are within the noise: in the first 10 s of load C2 still used 2.9 cores against 3.2, and the loops 2.7 against 2.4. A first failover after minutes of load was not compared.
+An earlier comparison, with 18 s of load and 3 cores for the restarted rack, gave no figures for the old build, which exceeded the limit of 70 s three times. The new one, still without the changes to reflection and snapshots, served after 5,723, 4,199 and 4,300.
 
 ## What stands in the way
 
 The remaining 2.7 s are flat: 0.9 in the main thread, 0.85 for C1 to compile about 3,000 methods, 0.3 in C2 and 0.25 in the loop. No package has more than 0.13 s of either compiler.
-Six such starts need 4 s of a machine's 4 cores, before any copying. Getting to 2 s needs stored compiled code, which JDK 25 lacks, or fewer JVMs per machine.
+Six such starts need 3.3 to 4.6 s of a machine's 4 cores. Getting to 2 s needs stored compiled code, which JDK 25 lacks, or fewer JVMs per machine.
