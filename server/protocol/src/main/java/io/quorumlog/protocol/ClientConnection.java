@@ -506,7 +506,7 @@ final class ClientConnection implements ConnectionHandler {
   private void runHandler(RequestDecoder.DecodedRequest decoded, ClientRequest request) {
     server.getLoop().setTaskName(decoded.header().apiKey().name());
     if (profile.getBehavior().waitsForUnlistedGroupCoordinator()) {
-      coordinatorWait.recordRequest(decoded.body());
+      coordinatorWait.recordRequest(decoded.body(), request);
     }
     if (!release.recordRequest(decoded.header(), decoded.body())) {
       request.isUnrepeatable = true;

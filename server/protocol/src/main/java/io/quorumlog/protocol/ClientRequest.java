@@ -67,6 +67,9 @@ final class ClientRequest implements RequestContext {
   /** Whether a repetition of the request would take effect twice. */
   boolean isUnrepeatable;
 
+  /** Gets the message of {@link #sendResponse} before it is sent, if the connection is open. */
+  @Nullable Consumer<ApiMessage> responseListener;
+
   ClientRequest(
       ClientConnection connection,
       ApiStatistics statistics,
@@ -167,6 +170,9 @@ final class ClientRequest implements RequestContext {
   @Override
   public void sendResponse(ApiMessage response) {
     ResponseErrors.forEachError(response, this::countError);
+    if (responseListener != null && isConnected()) {
+      responseListener.accept(response);
+    }
     sendEncodedResponse(output -> ByteBufWriter.writeMessage(output, response, header.version()));
   }
 

@@ -1,5 +1,7 @@
 package io.quorumlog.protocol;
 
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import io.quorumlog.common.Timing;
 import io.quorumlog.runtime.Timer;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +48,7 @@ final class CoordinatorWait {
     this.disconnection = disconnection;
   }
 
-  void recordRequest(@Nullable ApiMessage body) {
+  void recordRequest(@Nullable ApiMessage body, ClientRequest context) {
     CoordinatorCaches caches = server.getCoordinatorCaches();
     switch (body) {
       case InitProducerIdRequestData request
@@ -66,13 +68,19 @@ final class CoordinatorWait {
       case FindCoordinatorRequestData request
           when request.keyType() == CoordinatorType.GROUP.id() -> {
         cancelWatch(lookupWatch);
-        // librdkafka uses no batched version.
-        if (!server.hasGroupCoordinator(request.key())) {
-          lookupWatch =
-              new Watch(request.key(), LOOKUP_WAIT_NANOS, _ -> release.permitsIdleDisconnection());
-        }
+        // The response may wait for a fencing, so the current metadata does not predict it.
+        context.responseListener = response -> recordLookupResponse(request.key(), response);
       }
       case null, default -> {}
+    }
+  }
+
+  private void recordLookupResponse(String groupId, ApiMessage response) {
+    cancelWatch(lookupWatch);
+    // librdkafka uses no batched version.
+    if (response instanceof FindCoordinatorResponseData lookup
+        && lookup.errorCode() == Errors.COORDINATOR_NOT_AVAILABLE.code()) {
+      lookupWatch = new Watch(groupId, LOOKUP_WAIT_NANOS, _ -> release.permitsIdleDisconnection());
     }
   }
 

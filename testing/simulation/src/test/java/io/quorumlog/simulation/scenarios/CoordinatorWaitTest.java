@@ -79,8 +79,6 @@ class CoordinatorWaitTest {
     Consumer<Consumer<Outcome<Leader>>> lookup =
         callback -> lookups.findCoordinator(groupId, callback);
     scenario.crashAndFence(COORDINATOR_ID);
-    // Broker 1 applies the fencing after the controller, and librdkafka's last lookup follows both.
-    scenario.runForMillis(100);
     assertThat(scenario.callClient(lookup).error()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
     var transactionLookup =
         new FindCoordinatorRequestData().setKeyType(CoordinatorType.TRANSACTION.id()).setKey("id");
