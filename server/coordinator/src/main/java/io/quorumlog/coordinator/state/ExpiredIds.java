@@ -53,12 +53,16 @@ public final class ExpiredIds {
   void putTombstone(Tombstone tombstone) {
     tombstonesByIdHash.putLast(tombstone.idHash(), tombstone);
     if (tombstonesByIdHash.size() > MAX_TOMBSTONE_COUNT) {
-      // Applications that use a new id for each transaction must not displace idle producers.
+      // Each kind has half of the capacity for itself. So applications that use a new id for each
+      // transaction do not displace idle producers, and a new tombstone is never removed.
+      boolean removesReused =
+          tombstonesByIdHash.values().stream().filter(Tombstone::wasReused).count()
+              > MAX_TOMBSTONE_COUNT / 2;
       tombstonesByIdHash.remove(
           tombstonesByIdHash.values().stream()
-              .filter(other -> !other.wasReused())
+              .filter(other -> other.wasReused() == removesReused)
               .findFirst()
-              .orElse(tombstonesByIdHash.firstEntry().getValue())
+              .orElseThrow()
               .idHash());
     }
   }
