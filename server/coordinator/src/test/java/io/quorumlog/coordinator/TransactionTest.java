@@ -51,7 +51,7 @@ class TransactionTest {
               "512"));
   private final GroupClient reader = new GroupClient(fixture, "group");
   private final boolean usesVersion2;
-  private final TransactionClient client;
+  private TransactionClient client;
 
   TransactionTest(boolean usesVersion2) {
     this.usesVersion2 = usesVersion2;
@@ -184,6 +184,16 @@ class TransactionTest {
   void refusesOutdatedPositionOfPartitionThatMemberHasRevokedAndRegained() {
     assertThat(sendOffsetAs(regainPartitions("apache-kafka-java", 3)))
         .isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  void refusalOfOutdatedPositionDoesNotApplyToAnotherProducer() {
+    ConsumerClient member = regainPartitions("apache-kafka-java", 3);
+    client = startInstance(fixture, "refused", usesVersion2);
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+
+    client = startInstance(fixture, "next", usesVersion2);
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -347,6 +357,21 @@ class TransactionTest {
     for (int index = 0; index < 600; index++) {
       startInstance(fixture, "other-" + index, usesVersion2).commitTransaction(2);
     }
+    fixture.runForMillis(103_000);
+
+    assertThat(client.addGroup()).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);
+    assertThat(client.initProducer()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void instanceOfSingleTransactionResumesAfterManyReusedIdsHaveExpired() {
+    for (int index = 0; index < 520; index++) {
+      TransactionClient other = startInstance(fixture, "other-" + index, usesVersion2);
+      other.commitTransaction(1);
+      other.commitTransaction(2);
+    }
+    client = startInstance(fixture, "last", usesVersion2);
+    client.commitTransaction(3);
     fixture.runForMillis(103_000);
 
     assertThat(client.addGroup()).isEqualTo(Errors.INVALID_PRODUCER_ID_MAPPING);

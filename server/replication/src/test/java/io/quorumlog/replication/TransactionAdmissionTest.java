@@ -2,6 +2,8 @@ package io.quorumlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.quorumlog.common.CommittedEpoch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
@@ -43,7 +45,7 @@ class TransactionAdmissionTest {
   private int leaderId = 1;
   private long producerId = PRODUCER_ID;
   private short producerEpoch;
-  private @Nullable Short committedEpoch;
+  private @Nullable CommittedEpoch committedEpoch;
 
   /** Whether batches get no additional marker, as under a leader of release 0.7.0. */
   private boolean omitsPreviousMarker;
@@ -268,13 +270,39 @@ class TransactionAdmissionTest {
   void absentMarkerProvesLossOnlyIfEveryLeaderWritesIt(
       int featureLevel, @Nullable Short epoch, boolean isAborted) {
     inheritTransactionWithoutPreviousMarker(featureLevel);
-    committedEpoch = epoch;
+    committedEpoch = epoch == null ? null : new CommittedEpoch(epoch, /* isReused= */ true);
 
     writeMarker(PRODUCER_ID, 2, true);
 
     assertThat(getLog().listOpenTransactions()).isEmpty();
     assertThat(getLog().listAbortedTransactions(0, getLog().getEndOffset()))
         .hasSize(isAborted ? 1 : 0);
+  }
+
+  @Test
+  void resumedCommitIncludesTransactionAfterMarkerOfEarlierEpochAtLevel8() {
+    cluster = new TestCluster(1, 3, Map.of(), FeatureLevels.REPEATS_PREVIOUS_MARKER);
+    partition = cluster.createPartition(1, 2, 3);
+    writeMarker(PRODUCER_ID, 1, true);
+    producerEpoch = 2;
+    omitsPreviousMarker = true;
+    openTransaction(0, 3);
+    electUncleanly();
+
+    writeMarker(PRODUCER_ID, 3, true);
+
+    assertThat(getLog().listOpenTransactions()).isEmpty();
+    assertThat(getLog().listAbortedTransactions(0, getLog().getEndOffset())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("at level 8, a first transaction of the original protocol leaves the same log")
+  void resumedCommitIncludesTransactionWithoutPreviousMarkerAtLevel8() {
+    inheritTransactionWithoutPreviousMarker(FeatureLevels.REPEATS_PREVIOUS_MARKER);
+
+    writeMarker(PRODUCER_ID, 2, true);
+
+    assertThat(getLog().listAbortedTransactions(0, getLog().getEndOffset())).isEmpty();
   }
 
   @Test
@@ -352,6 +380,10 @@ class TransactionAdmissionTest {
     omitsPreviousMarker = true;
     openTransaction(0, 2);
     omitsPreviousMarker = false;
+    electUncleanly();
+  }
+
+  private void electUncleanly() {
     replaceLeader();
     int leaderEpoch = cluster.controller.getState(partition).leaderEpoch();
     cluster.controller.commitRecords(

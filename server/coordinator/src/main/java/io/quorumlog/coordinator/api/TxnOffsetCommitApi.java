@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.api;
 
+import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
@@ -169,7 +170,7 @@ public record TxnOffsetCommitApi(
                 request.groupInstanceId(),
                 request.generationIdOrMemberEpoch(),
                 commit.topics(),
-                transactionNumber);
+                new MemberPositions.TransactionId(request.producerId(), transactionNumber));
     // Producers stop at any error that Kafka does not return here.
     return switch (error) {
       case STALE_MEMBER_EPOCH, REBALANCE_IN_PROGRESS -> Errors.ILLEGAL_GENERATION;

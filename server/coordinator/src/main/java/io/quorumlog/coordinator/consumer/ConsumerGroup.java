@@ -187,7 +187,7 @@ public final class ConsumerGroup extends Group {
       @Nullable String instanceId,
       int memberEpoch,
       List<TopicOffsets> offsets,
-      int transactionNumber) {
+      MemberPositions.TransactionId transaction) {
     Errors error = validateCommit(memberId, instanceId, memberEpoch, offsets);
     if (error != Errors.NONE || roster.isClassic(memberId)) {
       return error;
@@ -201,7 +201,7 @@ public final class ConsumerGroup extends Group {
             .subtract(lifecycle.getUnreportedPartitions(member).subtract(history.fetched()));
     var regained = new PartitionSet.Builder();
     // A request is repeated if its refusal was lost.
-    boolean isOutdated = Objects.equals(history.refusedNumber(), transactionNumber);
+    boolean isOutdated = transaction.equals(history.refusedTransaction());
     for (TopicOffsets topic : offsets) {
       if (SubscribedTopics.maySubscribeTo(member, host.getImage().getTopic(topic.topicId()))) {
         for (int rowIndex = 0; rowIndex < topic.partitionIndexes().length; rowIndex++) {
@@ -224,13 +224,13 @@ public final class ConsumerGroup extends Group {
       }
     }
     PartitionSet checked = regained.build();
-    if (!checked.isEmpty() || history.refusedNumber() != null) {
+    if (!checked.isEmpty() || history.refusedTransaction() != null) {
       positions.applyChange(
           new MemberPositions.Change(
               memberId,
               MemberPositions.Event.CHECKED,
               checked,
-              isOutdated ? transactionNumber : null));
+              isOutdated ? transaction : null));
       positions.writeChanges();
     }
     return isOutdated ? Errors.STALE_MEMBER_EPOCH : Errors.NONE;

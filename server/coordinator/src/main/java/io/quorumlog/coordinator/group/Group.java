@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.group;
 
+import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.runtime.Timer;
@@ -69,7 +70,7 @@ public abstract class Group {
       @Nullable String instanceId,
       int generation,
       List<TopicOffsets> offsets,
-      int transactionNumber) {
+      MemberPositions.TransactionId transaction) {
     return validateCommit(memberId, instanceId, generation, offsets);
   }
 

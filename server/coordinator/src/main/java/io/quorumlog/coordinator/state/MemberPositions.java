@@ -31,6 +31,9 @@ public final class MemberPositions {
   /** Identifies a member. */
   public record Key(String groupId, String memberId) {}
 
+  /** Identifies a transaction among those of all producers. */
+  public record TransactionId(long producerId, int transactionNumber) {}
+
   /** One member's part of a checkpoint. */
   record Entry(Key key, History history) {}
 
@@ -40,13 +43,13 @@ public final class MemberPositions {
    * @param fetched the partitions whose offset it has fetched since it last gained them
    * @param lost the partitions that it has lost, and whose offset it has not fetched or sent since
    * @param hasFetched whether it has sent any OffsetFetch with its id
-   * @param refusedNumber that of the transaction whose offsets the last check has refused, if any
+   * @param refusedTransaction the transaction whose offsets the last check has refused, if any
    */
   public record History(
       PartitionSet fetched,
       PartitionSet lost,
       boolean hasFetched,
-      @Nullable Integer refusedNumber) {
+      @Nullable TransactionId refusedTransaction) {
     private static final History EMPTY =
         new History(PartitionSet.EMPTY, PartitionSet.EMPTY, false, null);
   }
@@ -54,10 +57,10 @@ public final class MemberPositions {
   /**
    * What has happened to some partitions of a member.
    *
-   * @param refusedNumber with {@link Event#CHECKED}, the next {@link History#refusedNumber}
+   * @param refusedTransaction with {@link Event#CHECKED}, the next {@link History#refusedTransaction}
    */
   public record Change(
-      String memberId, Event event, PartitionSet partitions, @Nullable Integer refusedNumber) {
+      String memberId, Event event, PartitionSet partitions, @Nullable TransactionId refusedTransaction) {
     public Change(String memberId, Event event, PartitionSet partitions) {
       this(memberId, event, partitions, null);
     }
@@ -110,19 +113,19 @@ public final class MemberPositions {
                   history.fetched().union(partitions),
                   history.lost().subtract(partitions),
                   true,
-                  history.refusedNumber());
+                  history.refusedTransaction());
           case LOST ->
               new History(
                   history.fetched().subtract(partitions),
                   history.lost().union(partitions),
                   history.hasFetched(),
-                  history.refusedNumber());
+                  history.refusedTransaction());
           case CHECKED ->
               new History(
                   history.fetched(),
                   history.lost().subtract(partitions),
                   history.hasFetched(),
-                  change.refusedNumber());
+                  change.refusedTransaction());
           case LEFT -> History.EMPTY;
         };
     if (next.equals(history)) {

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.state;
 
+import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.common.wire.Since;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param marker its outcome, in the phases PREPARED and COMPLETE
  * @param uncleanLeaderEpoch that of the offsets partition when {@code producer} was issued or first
  *     began a transaction, or null if both preceded {@link FeatureLevels#TRANSACTION_RECOVERY}
+ * @param reusesEpoch whether the current or last transaction has the epoch of its predecessor. It is
+ *     false without {@code uncleanLeaderEpoch}.
  */
 public record StoredTransaction(
     String transactionalId,
@@ -28,7 +31,8 @@ public record StoredTransaction(
     long startMillis,
     Participants participants,
     @Nullable TransactionMarker marker,
-    @Since(FeatureLevels.TRANSACTION_RECOVERY) @Nullable Integer uncleanLeaderEpoch) {
+    @Since(FeatureLevels.TRANSACTION_RECOVERY) @Nullable Integer uncleanLeaderEpoch,
+    @Since(FeatureLevels.TRANSACTION_RECOVERY) boolean reusesEpoch) {
 
   /** The steps of a transaction. */
   public enum Phase {
@@ -66,7 +70,8 @@ public record StoredTransaction(
         -1,
         Participants.EMPTY,
         null,
-        null);
+        null,
+        /* reusesEpoch= */ false);
   }
 
   public StoredTransaction withUncleanLeaderEpoch(int leaderEpoch) {
@@ -80,18 +85,19 @@ public record StoredTransaction(
         startMillis,
         participants,
         marker,
-        leaderEpoch);
+        leaderEpoch,
+ reusesEpoch);
   }
 
   /**
    * Returns the epoch of the batches that a prepared commit includes, or null for an abort and for
    * a transaction that began below {@link FeatureLevels#TRANSACTION_RECOVERY}.
    */
-  public @Nullable Short findCommittedEpoch() {
+  public @Nullable CommittedEpoch findCommittedEpoch() {
     if (uncleanLeaderEpoch == null || !hasOutcome(true)) {
       return null;
     }
-    return (previousProducer == null ? producer : previousProducer).epoch();
+    return new CommittedEpoch((previousProducer == null ? producer : previousProducer).epoch(), reusesEpoch);
   }
 
   /** Returns whether a participant may still wait for a marker. */
@@ -124,7 +130,8 @@ public record StoredTransaction(
         wallClockMillis,
         first,
         null,
-        uncleanLeaderEpoch);
+        uncleanLeaderEpoch,
+/* reusesEpoch= */ uncleanLeaderEpoch != null && phase != Phase.EMPTY && previousProducer == null);
   }
 
   public StoredTransaction addParticipants(Participants added) {
@@ -138,7 +145,8 @@ public record StoredTransaction(
         startMillis,
         participants.union(added),
         marker,
-        uncleanLeaderEpoch);
+        uncleanLeaderEpoch,
+ reusesEpoch);
   }
 
   /**
@@ -161,7 +169,8 @@ public record StoredTransaction(
         startMillis,
         participants,
         new TransactionMarker(marked.producerId(), marked.epoch(), transactionNumber, isCommit),
-        uncleanLeaderEpoch);
+        uncleanLeaderEpoch,
+ reusesEpoch);
   }
 
   public StoredTransaction completeTransaction() {
@@ -175,6 +184,7 @@ public record StoredTransaction(
         startMillis,
         Participants.EMPTY,
         marker,
-        uncleanLeaderEpoch);
+        uncleanLeaderEpoch,
+ reusesEpoch);
   }
 }

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.transaction;
 
+import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
@@ -22,7 +23,7 @@ public sealed interface LeaderCall {
   record MarkPartition(
       PartitionId partitionId,
       TransactionMarker marker,
-      @Since(FeatureLevels.TRANSACTION_RECOVERY) @Nullable Short committedEpoch)
+      @Since(FeatureLevels.TRANSACTION_RECOVERY) @Nullable CommittedEpoch committedEpoch)
       implements LeaderCall {}
 
   /** Commits or discards the offsets that a transaction has sent to a group. */

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.transaction;
 
+import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
@@ -56,7 +57,7 @@ public record LocalCallHandler(GroupRouter router, Replicas replicas, Participan
       case LeaderCall.MarkPartition(
               PartitionId partitionId,
               TransactionMarker marker,
-              Short committedEpoch) -> {
+              CommittedEpoch committedEpoch) -> {
         Replica replica = replicas.getReplica(partitionId);
         if (replica == null) {
           errorCallback.accept(Errors.NOT_LEADER_OR_FOLLOWER);

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.common.CommittedEpoch;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
@@ -315,7 +316,7 @@ public final class LeaderState implements PartitionLeader {
 
   /** See {@link Replica#appendMarker}. */
   void appendMarker(
-      TransactionMarker marker, @Nullable Short committedEpoch, Consumer<Errors> callback) {
+      TransactionMarker marker, @Nullable CommittedEpoch committedEpoch, Consumer<Errors> callback) {
     getTransactions().recordMarker(marker);
     Errors admissionError = checkAdmission();
     if (admissionError != Errors.NONE) {

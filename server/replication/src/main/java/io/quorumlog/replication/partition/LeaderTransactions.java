@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.common.CommittedEpoch;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.TransactionMarker;
@@ -159,7 +160,7 @@ final class LeaderTransactions {
    * Aborts an open transaction that {@code marker} would commit although it belongs to a later one.
    * An unclean election has then lost its own marker, which may have been an abort.
    */
-  void abortEarlierTransaction(TransactionMarker marker, @Nullable Short committedEpoch) {
+  void abortEarlierTransaction(TransactionMarker marker, @Nullable CommittedEpoch committedEpoch) {
     OpenTransaction open = log.findOpenTransaction(marker.producerId());
     if (open != null && marker.isCommit() && precedesCommit(open, marker, committedEpoch)) {
       abortWithLostMarker(open, marker.transactionNumber());
@@ -216,17 +217,15 @@ final class LeaderTransactions {
 
   /** Returns whether there is proof that {@code open} is not the transaction of {@code marker}. */
   private boolean precedesCommit(
-      OpenTransaction open, TransactionMarker marker, @Nullable Short committedEpoch) {
-    boolean sharesEpoch = marker.producerEpoch() == open.producerEpoch();
+      OpenTransaction open, TransactionMarker marker, @Nullable CommittedEpoch committedEpoch) {
     if (committedEpoch != null) {
-      return committedEpoch != open.producerEpoch()
-          || (sharesEpoch && lacksPreviousMarker(open, marker));
+      return committedEpoch.producerEpoch() != open.producerEpoch()
+          || (committedEpoch.isReused() && lacksPreviousMarker(open, marker));
     }
     // Otherwise the transaction may be of transaction.version=2, and follow any earlier marker.
+    TransactionMarker previous = open.previousMarker();
     boolean isNumberKnown =
-        sharesEpoch
-            || (open.previousMarker() != null
-                && open.previousMarker().producerEpoch() == open.producerEpoch());
+        (previous == null ? marker : previous).producerEpoch() == open.producerEpoch();
     // At any other level, a transaction without committedEpoch may be from an earlier release.
     return marker.producerEpoch() > open.producerEpoch() + 1
         || (isNumberKnown

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.common.CommittedEpoch;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -164,7 +165,7 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public void appendMarker(
-      TransactionMarker marker, @Nullable Short committedEpoch, Consumer<Errors> callback) {
+      TransactionMarker marker, @Nullable CommittedEpoch committedEpoch, Consumer<Errors> callback) {
     mutateAsLeader(
         "marker", serving -> serving.appendMarker(marker, committedEpoch, callback), callback);
   }

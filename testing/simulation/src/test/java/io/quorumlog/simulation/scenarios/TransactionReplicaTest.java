@@ -242,6 +242,31 @@ class TransactionReplicaTest {
         .isEqualTo(List.of("first", "before", "after").subList(0, writesAgain ? 3 : 2));
   }
 
+  /** Flink's resumed producer has negotiated no protocol version. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedCommitOfVersion2SurvivesUncleanElection(boolean hasEarlierMarker) {
+    changeTopic("min.insync.replicas", "1");
+    moveReplicas(1, 3);
+    var producer = new Producer("a");
+    if (hasEarlierMarker) {
+      producer.writeValue("aborted");
+      producer.endTransaction(false);
+    }
+    producer.commitTransactionElsewhere();
+    producer.writeValue("precommitted");
+    new RecoveryScenario(scenario).crashAndForget(3);
+    electBroker3Uncleanly();
+
+    var resumed = new TransactionRequests(client, "a", /* usesVersion2= */ false);
+    this.<ProducerIdentity>repeatUntilSuccess(
+        callback ->
+            resumed.endTransaction(producer.getCoordinatorId(), producer.identity, true, callback));
+    scenario.runForMillis(1000);
+
+    assertThat(readCommittedValues()).containsExactly("precommitted");
+  }
+
   @Test
   void groupReadsStableOffsetAfterElectionHasLostAbortMarker() {
     Producer producer = loseAbortMarkerOfOffset();
