@@ -236,6 +236,18 @@ class TransactionTest {
     assertThat(sendOffsetAs(member)).as("the next transaction").isEqualTo(Errors.NONE);
   }
 
+  @Test
+  @ExpectedToFail("below level 9, a member's lost partitions are not replicated")
+  void refusesOutdatedPositionAfterFailoverBelowLevel9() {
+    fixture.applyMetadata(
+        new MetadataRecord.SetFeatureLevel(FeatureLevels.REPLICATES_MEMBER_POSITIONS - 1));
+    ConsumerClient member = regainPartitions("apache-kafka-java", 3);
+    fixture.runForMillis(100);
+    fixture.failOver();
+
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
   @ParameterizedTest
   @CsvSource({"55, ILLEGAL_GENERATION", "65, NONE"})
   void forgetsLostPartitionsOfMemberThatWasAbsentForAnHour(long absenceMinutes, Errors expected) {

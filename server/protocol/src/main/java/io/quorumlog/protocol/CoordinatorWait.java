@@ -1,7 +1,5 @@
 package io.quorumlog.protocol;
 
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import io.quorumlog.common.Timing;
 import io.quorumlog.runtime.Timer;
 import java.util.concurrent.TimeUnit;
@@ -9,8 +7,10 @@ import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.jspecify.annotations.Nullable;
 

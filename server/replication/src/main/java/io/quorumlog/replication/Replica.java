@@ -1,7 +1,7 @@
 package io.quorumlog.replication;
 
-import io.quorumlog.common.CommittedEpoch;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
@@ -94,11 +94,13 @@ public interface Replica {
    * is committed. A repeated or delayed {@code marker} ends nothing, and has the same result. Every
    * error is retriable. The callback may run at once.
    *
-   * @param committedEpoch identifies the batches that {@code marker} commits, or null
-   *     for an abort and for a transaction that began below feature level 9
+   * @param committedEpoch identifies the batches that {@code marker} commits, or null for an abort
+   *     and for a transaction that began below feature level 9
    */
   default void appendMarker(
-      TransactionMarker marker, @Nullable CommittedEpoch committedEpoch, Consumer<Errors> callback) {
+      TransactionMarker marker,
+      @Nullable CommittedEpoch committedEpoch,
+      Consumer<Errors> callback) {
     callback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
   }
 

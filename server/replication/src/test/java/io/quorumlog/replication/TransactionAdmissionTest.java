@@ -2,10 +2,9 @@ package io.quorumlog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.quorumlog.common.CommittedEpoch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which batches and markers a leader accepts, with this test as the coordinator. */
 class TransactionAdmissionTest {

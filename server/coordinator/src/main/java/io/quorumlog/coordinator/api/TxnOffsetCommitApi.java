@@ -1,10 +1,10 @@
 package io.quorumlog.coordinator.api;
 
-import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.group.Group;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.coordinator.transaction.TransactionCoordinator;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Claim;

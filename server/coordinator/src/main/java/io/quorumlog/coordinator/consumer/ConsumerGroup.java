@@ -227,10 +227,7 @@ public final class ConsumerGroup extends Group {
     if (!checked.isEmpty() || history.refusedTransaction() != null) {
       positions.applyChange(
           new MemberPositions.Change(
-              memberId,
-              MemberPositions.Event.CHECKED,
-              checked,
-              isOutdated ? transaction : null));
+              memberId, MemberPositions.Event.CHECKED, checked, isOutdated ? transaction : null));
       positions.writeChanges();
     }
     return isOutdated ? Errors.STALE_MEMBER_EPOCH : Errors.NONE;

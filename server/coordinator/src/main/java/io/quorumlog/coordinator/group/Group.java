@@ -1,7 +1,7 @@
 package io.quorumlog.coordinator.group;
 
-import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.state.GroupRecord;
+import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.runtime.Timer;
 import java.util.ArrayDeque;

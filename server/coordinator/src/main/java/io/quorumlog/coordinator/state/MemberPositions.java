@@ -57,10 +57,14 @@ public final class MemberPositions {
   /**
    * What has happened to some partitions of a member.
    *
-   * @param refusedTransaction with {@link Event#CHECKED}, the next {@link History#refusedTransaction}
+   * @param refusedTransaction with {@link Event#CHECKED}, the next {@link
+   *     History#refusedTransaction}
    */
   public record Change(
-      String memberId, Event event, PartitionSet partitions, @Nullable TransactionId refusedTransaction) {
+      String memberId,
+      Event event,
+      PartitionSet partitions,
+      @Nullable TransactionId refusedTransaction) {
     public Change(String memberId, Event event, PartitionSet partitions) {
       this(memberId, event, partitions, null);
     }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param marker its outcome, in the phases PREPARED and COMPLETE
  * @param uncleanLeaderEpoch that of the offsets partition when {@code producer} was issued or first
  *     began a transaction, or null if both preceded {@link FeatureLevels#TRANSACTION_RECOVERY}
- * @param reusesEpoch whether the current or last transaction has the epoch of its predecessor. It is
- *     false without {@code uncleanLeaderEpoch}.
+ * @param reusesEpoch whether the current or last transaction has the epoch of its predecessor. It
+ *     is false without {@code uncleanLeaderEpoch}.
  */
 public record StoredTransaction(
     String transactionalId,
@@ -86,7 +86,7 @@ public record StoredTransaction(
         participants,
         marker,
         leaderEpoch,
- reusesEpoch);
+        reusesEpoch);
   }
 
   /**
@@ -97,7 +97,8 @@ public record StoredTransaction(
     if (uncleanLeaderEpoch == null || !hasOutcome(true)) {
       return null;
     }
-    return new CommittedEpoch((previousProducer == null ? producer : previousProducer).epoch(), reusesEpoch);
+    return new CommittedEpoch(
+        (previousProducer == null ? producer : previousProducer).epoch(), reusesEpoch);
   }
 
   /** Returns whether a participant may still wait for a marker. */
@@ -131,7 +132,9 @@ public record StoredTransaction(
         first,
         null,
         uncleanLeaderEpoch,
-/* reusesEpoch= */ uncleanLeaderEpoch != null && phase != Phase.EMPTY && previousProducer == null);
+        /* reusesEpoch= */ uncleanLeaderEpoch != null
+            && phase != Phase.EMPTY
+            && previousProducer == null);
   }
 
   public StoredTransaction addParticipants(Participants added) {
@@ -146,7 +149,7 @@ public record StoredTransaction(
         participants.union(added),
         marker,
         uncleanLeaderEpoch,
- reusesEpoch);
+        reusesEpoch);
   }
 
   /**
@@ -170,7 +173,7 @@ public record StoredTransaction(
         participants,
         new TransactionMarker(marked.producerId(), marked.epoch(), transactionNumber, isCommit),
         uncleanLeaderEpoch,
- reusesEpoch);
+        reusesEpoch);
   }
 
   public StoredTransaction completeTransaction() {
@@ -185,6 +188,6 @@ public record StoredTransaction(
         Participants.EMPTY,
         marker,
         uncleanLeaderEpoch,
- reusesEpoch);
+        reusesEpoch);
   }
 }

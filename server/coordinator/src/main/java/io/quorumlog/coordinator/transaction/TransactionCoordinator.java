@@ -485,7 +485,8 @@ public final class TransactionCoordinator {
       StoredTransaction next =
           isOngoing
               ? state.addParticipants(missing)
-              : recordUncleanLeaderEpoch(state).beginTransaction(missing, environment.loop().getWallClockMillis());
+              : recordUncleanLeaderEpoch(state)
+                  .beginTransaction(missing, environment.loop().getWallClockMillis());
       if (!areKnownPartitions(missing.partitions())) {
         reportError(Errors.UNKNOWN_TOPIC_OR_PARTITION);
       } else if (next.participants().groupIds().size() > MAX_GROUP_COUNT) {

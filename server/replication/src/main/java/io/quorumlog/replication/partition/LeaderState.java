@@ -1,7 +1,7 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.common.CommittedEpoch;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
@@ -316,7 +316,9 @@ public final class LeaderState implements PartitionLeader {
 
   /** See {@link Replica#appendMarker}. */
   void appendMarker(
-      TransactionMarker marker, @Nullable CommittedEpoch committedEpoch, Consumer<Errors> callback) {
+      TransactionMarker marker,
+      @Nullable CommittedEpoch committedEpoch,
+      Consumer<Errors> callback) {
     getTransactions().recordMarker(marker);
     Errors admissionError = checkAdmission();
     if (admissionError != Errors.NONE) {

@@ -1,7 +1,7 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.common.CommittedEpoch;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.replication.Replica;

@@ -1,7 +1,7 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.common.CommittedEpoch;
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
@@ -165,7 +165,9 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public void appendMarker(
-      TransactionMarker marker, @Nullable CommittedEpoch committedEpoch, Consumer<Errors> callback) {
+      TransactionMarker marker,
+      @Nullable CommittedEpoch committedEpoch,
+      Consumer<Errors> callback) {
     mutateAsLeader(
         "marker", serving -> serving.appendMarker(marker, committedEpoch, callback), callback);
   }
