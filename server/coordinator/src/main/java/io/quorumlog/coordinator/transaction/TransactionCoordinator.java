@@ -111,7 +111,7 @@ public final class TransactionCoordinator {
     } else if (claimed != null
         && (state == null
             ? mayHaveExpiredSuccessor(transactionalId, claimed)
-            : predatesUncleanElection(state) || (!isRetry && !claimed.equals(state.producer())))) {
+            : !mayClaimIdentity(state, claimed))) {
       request.answer(Result.ofError(Errors.PRODUCER_FENCED));
     } else if (state == null) {
       request.startEpoch(null, claimed, timeoutMillis);
@@ -387,6 +387,18 @@ public final class TransactionCoordinator {
         || !(claimed.equals(tombstone.producer()) || claimed.equals(tombstone.previousProducer()));
   }
 
+  /**
+   * After an unclean election, only a commit's new epoch is returned, which begins no transaction.
+   * Java 4 may ask for it after an EndTxn request of the original protocol, and reports a refusal
+   * as the commit's result.
+   */
+  private boolean mayClaimIdentity(StoredTransaction state, ProducerIdentity claimed) {
+    boolean isRetry = claimed.equals(state.previousProducer());
+    return predatesUncleanElection(state)
+        ? isRetry && state.hasOutcome(true)
+        : isRetry || claimed.equals(state.producer());
+  }
+
   private boolean hasExistingPartition(StoredTransaction state) {
     ClusterImage image = environment.metadata().getImage();
     return state.participants().partitions().indexesByTopic().keySet().stream()
@@ -524,7 +536,9 @@ public final class TransactionCoordinator {
                 } else if (!state.equals(findState(transactionalId))) {
                   retry.run();
                 } else if (error == Errors.NONE) {
-                  prepareOutcome(state, /* isCommit= */ true, incrementsEpoch);
+                  // The producer is fenced from now on in either protocol. The new epoch tells a
+                  // repetition of this request from one for an outcome of before the election.
+                  prepareOutcome(state, /* isCommit= */ true, /* incrementsEpoch= */ true);
                 } else if (error == Errors.INVALID_TXN_STATE) {
                   abortDivergedTransaction(state);
                 } else {

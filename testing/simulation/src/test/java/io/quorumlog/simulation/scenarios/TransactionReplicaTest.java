@@ -346,6 +346,30 @@ class TransactionReplicaTest {
     assertThat(producer.readStableOffset()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedCommitSucceedsAfterElectionThatLostNothing(boolean usesVersion2) {
+    Producer producer = createProducerOnBroker3(usesVersion2);
+    producer.writeValue("committed");
+    producer.sendOffset();
+    stopBroker3AfterCommit();
+    electBroker3ForOffsetsPartition("b");
+
+    assertThat(producer.sendCommit()).isEqualTo(Errors.NONE);
+    scenario.runForMillis(1000);
+
+    assertThat(producer.sendCommit()).as("a retry after a lost response").isEqualTo(Errors.NONE);
+    // A Java producer that has learned of version 2 meanwhile asks for this within its commit.
+    ProducerIdentity next =
+        repeatUntilSuccess(
+            callback -> producer.requests.initProducer(3, producer.identity, 600_000, callback));
+    Outcome<Boolean> nextTransaction =
+        scenario.callClient(callback -> producer.requests.addGroup(3, next, "group", callback));
+    assertThat(nextTransaction.error()).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(readCommittedValues()).containsExactly("first", "committed");
+    assertThat(producer.readStableOffset()).isEqualTo(1);
+  }
+
   /** Flink's resumed producer has not negotiated the protocol version. */
   @Test
   void resumedProducerCommitsTransactionOfVersion2AfterElectionThatLostNothing() {
