@@ -25,11 +25,11 @@ Only a proven difference counts for elections: a device without an identifier pr
 
 ## Design
 
-A broker stores its `DiskFingerprint` in `incarnations`. One that finds another there marks its predecessors as having run on another disk. If the last registered one has no final WAL position, the controller detaches it without its address.
+A broker stores its `DiskFingerprint` in `incarnations`. One that finds another there marks its predecessors as having run on another disk. If the last registered one has no final WAL position, the controller detaches it as one with a known copy, and leaderless partitions [remember its disk](bugs/original-disk-returns-after-copy.md).
 From there on the copy is treated like one at a new address, which `spec/handover.pml` checks with `-DCOPY`. A cleanly stopped broker can be copied freely, and one original among the ISR and ELR suffices.
 The object store gets one token for each device.
 
-Storing the fingerprint in the registration would need no local state, but would add it to every node's image. The detached process has the existing snapshot format.
+Storing the fingerprint in the registration would need no local state, but would add it to every node's image.
 
 ## Costs
 

@@ -158,7 +158,7 @@ public final class IncarnationHistory {
       all.replaceAll(EndedIncarnation::withOtherDisk);
       if (finalWalPosition == UNKNOWN_POSITION) {
         LOG.warn(
-            "Data directory {} is a copy of one whose broker had not stopped cleanly, and may lack acknowledged records. A partition with only such replicas waits for an original, or for `quorumlog confirm-stopped`",
+            "Data directory {} is a copy of one whose broker had not stopped cleanly, and may lack acknowledged records. A partition with only such replicas waits for the originals, or for `quorumlog confirm-stopped`",
             runtime.getDisk().getPath());
       }
     }

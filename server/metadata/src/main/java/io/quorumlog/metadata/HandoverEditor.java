@@ -1,6 +1,5 @@
 package io.quorumlog.metadata;
 
-import io.quorumlog.common.Endpoint;
 import io.quorumlog.metadata.Handovers.DetachedProcess;
 import io.quorumlog.metadata.Handovers.Reservation;
 import java.util.Collections;
@@ -58,21 +57,12 @@ final class HandoverEditor {
     detachedProcesses.remove(brokerId);
   }
 
-  void detachProcess(BrokerRegistration broker) {
-    detachProcess(broker, broker.internalEndpoint());
-  }
-
-  /** Omits the address, so that no successor counts as a restart because it has the same. */
-  void detachOriginalProcess(BrokerRegistration broker) {
-    detachProcess(broker, /* internalEndpoint= */ null);
-  }
-
-  private void detachProcess(BrokerRegistration broker, @Nullable Endpoint internalEndpoint) {
+  void detachProcess(BrokerRegistration broker, boolean hasKnownCopy) {
     if (!stoppedBrokerIds.contains(broker.brokerId())) {
       detachedProcesses.merge(
           broker.brokerId(),
           new DetachedProcess(
-              endOffset, broker.incarnationId(), broker.directoryId(), internalEndpoint),
+              endOffset, broker.incarnationId(), broker.directoryId(), broker.internalEndpoint(), hasKnownCopy),
           DetachedProcess::mergeWith);
     }
   }

@@ -58,18 +58,20 @@ public record Handovers(
 
   /**
    * The processes of one broker that lost their registrations without a proof that they had ended,
-   * the last one by the entry that ends at {@code endOffset}. A field in which they differ is null,
-   * and so is the address of one that a known copy has replaced.
+   * the last one by the entry that ends at {@code endOffset}. A field in which they differ is null.
+   *
+   * @param hasKnownCopy whether a successor has reported that it runs on a copy of the directory
    */
   public record DetachedProcess(
       long endOffset,
       @Nullable UUID incarnationId,
       @Nullable UUID directoryId,
-      @Nullable Endpoint internalEndpoint) {
+      @Nullable Endpoint internalEndpoint,
+      @Since(9) boolean hasKnownCopy) {
     /** Returns whether {@code broker} may run on a copy of such a process's directory. */
     public boolean mayBeOriginalOf(BrokerRegistration broker) {
       return (directoryId == null || directoryId.equals(broker.directoryId()))
-          && !broker.internalEndpoint().equals(internalEndpoint);
+          && (hasKnownCopy || !broker.internalEndpoint().equals(internalEndpoint));
     }
 
     DetachedProcess mergeWith(DetachedProcess later) {
@@ -77,7 +79,8 @@ public record Handovers(
           later.endOffset,
           /* incarnationId= */ null,
           Objects.equals(directoryId, later.directoryId) ? directoryId : null,
-          Objects.equals(internalEndpoint, later.internalEndpoint) ? internalEndpoint : null);
+          Objects.equals(internalEndpoint, later.internalEndpoint) ? internalEndpoint : null,
+          hasKnownCopy || later.hasKnownCopy);
     }
   }
 }

@@ -110,7 +110,7 @@ final class ImageEditor {
       }
       case UnregisterBroker(int brokerId) -> {
         if (recordsHandovers()) {
-          editHandovers().detachProcess(getBroker(brokerId));
+          editHandovers().detachProcess(getBroker(brokerId), /* hasKnownCopy= */ false);
         }
         brokers.removeBroker(getBroker(brokerId).brokerId());
         editedBrokerIds.add(brokerId);
@@ -171,9 +171,9 @@ final class ImageEditor {
       case MetadataRecord.ConfirmBrokersStopped(List<Integer> brokerIds) ->
           brokerIds.forEach(id -> editHandovers().markStopped(id, brokers.findBroker(id)));
       case MetadataRecord.DetachProcess(int brokerId) ->
-          editHandovers().detachProcess(getBroker(brokerId));
+          editHandovers().detachProcess(getBroker(brokerId), /* hasKnownCopy= */ false);
       case MetadataRecord.DetachOriginalProcess(int brokerId) ->
-          editHandovers(FeatureLevels.DISK_FINGERPRINTS).detachOriginalProcess(getBroker(brokerId));
+          editHandovers(FeatureLevels.DISK_FINGERPRINTS).detachProcess(getBroker(brokerId), /* hasKnownCopy= */ true);
       case MetadataRecord.EndDetachedProcess(int brokerId) ->
           editHandovers().endDetachedProcess(brokerId);
       case MetadataRecord.PresumeRestart(int brokerId) ->

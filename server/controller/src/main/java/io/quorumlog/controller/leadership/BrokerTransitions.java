@@ -102,7 +102,7 @@ public final class BrokerTransitions {
     recordState(registration.brokerId(), State.FENCED);
     if (diskCheck instanceof DiskCheck.RolledBack) {
       rolledBackBrokerIds.add(registration.brokerId());
-    } else if (diskCheck instanceof DiskCheck.Unverified) {
+    } else if (!(diskCheck instanceof DiskCheck.Verified)) {
       restartedBrokerIds.add(registration.brokerId());
     }
     batch.addBrokerRecord(new MetadataRecord.RegisterBroker(registration));
@@ -110,19 +110,20 @@ public final class BrokerTransitions {
 
   /**
    * Follows the registration that replaces {@code previous}. A leaderless partition commits
-   * nothing, so it remembers a disk that {@code check} shows to be replaced by another one or by an
-   * older copy, and takes it into its ELR again if it {@code isBack} before the partition has a
+   * nothing, so it remembers a disk that {@code check} shows to be replaced by another one or by a
+   * copy, and takes it into its ELR again if it {@code isBack} before the partition has a
    * leader.
    */
   void exchangeDisk(BrokerRegistration previous, DiskCheck check, Predicate<ReplacedDisk> isBack) {
     ReplacedDisk previousDisk =
-        check instanceof DiskCheck.RolledBack(long syncedWalPosition, _)
-            ? new ReplacedDisk(
+        switch (check) { case DiskCheck.RolledBack(long syncedWalPosition, _) -> new ReplacedDisk(
                 previous.brokerId(),
                 previous.directoryId(),
                 previous.incarnationId(),
-                syncedWalPosition)
-            : null;
+                syncedWalPosition);
+          case DiskCheck.Copied _ -> ReplacedDisk.fromRegistration(previous);
+          case DiskCheck.Verified _, DiskCheck.Unverified _ -> null;
+        };
     diskExchange = new DiskExchange(previous.brokerId(), previousDisk, isBack);
   }
 
@@ -205,7 +206,8 @@ public final class BrokerTransitions {
     for (int brokerId : rolledBackBrokerIds) {
       change = PartitionTransitions.removeCandidates(change, state.getReplicaBit(brokerId));
     }
-    if (diskExchange != null && state.leaderId() == PartitionState.NO_LEADER) {
+    if (diskExchange != null
+        && (state.leaderId() == PartitionState.NO_LEADER || (leaderId == PartitionState.NO_LEADER && diskExchange.previousDisk() != null))) {
       // Each partition has its own history.
       for (long mask = group.indexMask(); mask != 0; mask &= mask - 1) {
         PartitionGroup part = group.selectPartitions(Long.lowestOneBit(mask));
@@ -252,7 +254,7 @@ public final class BrokerTransitions {
     boolean isBack =
         disks.removeIf(
             disk -> disk.brokerId() == exchange.brokerId() && exchange.isBack().test(disk));
-    if (exchange.previousDisk() != null && (state.elrMask() & replicaBit) != 0) {
+    if (exchange.previousDisk() != null && ((state.isrMask() | state.elrMask()) & replicaBit) != 0) {
       disks.add(exchange.previousDisk());
     }
     if (!disks.equals(history.replacedDisks())) {

@@ -1,9 +1,14 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.controllerclient.EndedIncarnation;
 import io.quorumlog.controllerclient.message.ControllerRequest.Register;
 import io.quorumlog.metadata.BrokerRegistration;
+import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.Handovers.DetachedProcess;
 import io.quorumlog.metadata.RecoveryHistory.ReplacedDisk;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a restarted broker's disk still holds what its previous process acknowledged. */
 sealed interface DiskCheck {
@@ -13,6 +18,9 @@ sealed interface DiskCheck {
   /** The final position is unknown, so the disk may be an older copy of itself. */
   record Unverified() implements DiskCheck {}
 
+  /** Like {@link Unverified}, on a known copy of the previous process's disk. */
+  record Copied() implements DiskCheck {}
+
   /**
    * The disk is empty, or lacks data that was synced.
    *
@@ -21,8 +29,28 @@ sealed interface DiskCheck {
   record RolledBack(long syncedWalPosition, String reason) implements DiskCheck {}
 
   /** Compares {@code request} with the registration that it replaces. */
-  static DiskCheck checkDisk(BrokerRegistration previous, Register request) {
-    return checkDisk(ReplacedDisk.fromRegistration(previous), request);
+  static DiskCheck checkDisk(ClusterImage image, BrokerRegistration previous, Register request) {
+    DetachedProcess detached =
+        image.getHandovers().detachedProcessesByBrokerId().get(request.brokerId());
+    // The WAL positions of two directories are not comparable once both have been written.
+    if (detached != null
+        && detached.hasKnownCopy()
+        && isOtherCopy(previous, request)
+        && hasRunOnThisDisk(detached.incarnationId(), request)) {
+      return new RolledBack(
+          previous.walPosition(), "its original directory lacks what was written to the copy");
+    }
+    DiskCheck check = checkDisk(ReplacedDisk.fromRegistration(previous), request);
+    return check instanceof Copied
+            && image.getFeatures().level() < FeatureLevels.DISK_FINGERPRINTS
+        ? new Unverified()
+        : check;
+  }
+
+  /** Returns whether the directory of {@code request} has had that process, and is no known copy. */
+  static boolean hasRunOnThisDisk(@Nullable UUID incarnationId, Register request) {
+    return request.predecessors().stream()
+        .anyMatch(ended -> ended.incarnationId().equals(incarnationId) && !ended.ranOnOtherDisk());
   }
 
   /** Returns whether the disk has a history that lacks the process of {@code previous}. */
@@ -34,10 +62,10 @@ sealed interface DiskCheck {
 
   /** Returns whether {@code request} comes from {@code disk}, and shows no rollback of it. */
   static boolean isDiskBack(ReplacedDisk disk, Register request) {
+    DiskCheck check = checkDisk(disk, request);
     // An older copy lacks this entry, and its WAL position may have grown since.
-    return request.predecessors().stream()
-            .anyMatch(predecessor -> predecessor.incarnationId().equals(disk.incarnationId()))
-        && !(checkDisk(disk, request) instanceof RolledBack);
+    return check instanceof Verified
+        || (check instanceof Unverified && hasRunOnThisDisk(disk.incarnationId(), request));
   }
 
   private static DiskCheck checkDisk(ReplacedDisk previous, Register request) {
@@ -50,10 +78,12 @@ sealed interface DiskCheck {
     // Later processes never registered, so they acknowledged nothing.
     long walPosition = request.walPosition();
     long finalWalPosition = EndedIncarnation.UNKNOWN_POSITION;
+    boolean isCopy = false;
     for (EndedIncarnation predecessor : request.predecessors()) {
       if (predecessor.incarnationId().equals(previous.incarnationId())) {
         walPosition = Math.min(walPosition, predecessor.recoveredWalPosition());
         finalWalPosition = predecessor.finalWalPosition();
+        isCopy = predecessor.ranOnOtherDisk();
       }
     }
     long syncedWalPosition = Math.max(previous.walPosition(), finalWalPosition);
@@ -62,8 +92,9 @@ sealed interface DiskCheck {
           syncedWalPosition,
           "its walPosition=%d is below the synced %d".formatted(walPosition, syncedWalPosition));
     }
-    return finalWalPosition == EndedIncarnation.UNKNOWN_POSITION
-        ? new Unverified()
-        : new Verified();
+    if (finalWalPosition != EndedIncarnation.UNKNOWN_POSITION) {
+      return new Verified();
+    }
+    return isCopy ? new Copied() : new Unverified();
   }
 }

@@ -38,7 +38,8 @@ final class ProcessSuccession {
         && hasEnded(
             request,
             detached.incarnationId(),
-            request.internalEndpoint().equals(detached.internalEndpoint()))) {
+            request.internalEndpoint().equals(detached.internalEndpoint())
+                && DiskCheck.hasRunOnThisDisk(detached.incarnationId(), request))) {
       records.add(new MetadataRecord.EndDetachedProcess(request.brokerId()));
       isRestartPresumed = !hasEnded(request, detached.incarnationId(), false);
     }
@@ -50,7 +51,7 @@ final class ProcessSuccession {
                 && !(diskCheck instanceof DiskCheck.RolledBack))) {
       records.add(new MetadataRecord.DetachProcess(request.brokerId()));
     } else if (previous != null && !hasEnded(request, previous.incarnationId(), false)) {
-      if (isOnOtherDisk(image, request, previous)) {
+      if (diskCheck instanceof DiskCheck.Copied) {
         records.add(new MetadataRecord.DetachOriginalProcess(request.brokerId()));
       } else {
         isRestartPresumed = true;
@@ -70,14 +71,6 @@ final class ProcessSuccession {
   private static boolean precedesConversion(ClusterImage image, BrokerRegistration broker) {
     return image.getFeatures().getBrokerRange(broker.brokerId()).maxLevel()
         < FeatureLevels.MIN_SUPPORTED;
-  }
-
-  private static boolean isOnOtherDisk(
-      ClusterImage image, Register request, BrokerRegistration previous) {
-    return image.getFeatures().level() >= FeatureLevels.DISK_FINGERPRINTS
-        && request.predecessors().stream()
-            .filter(EndedIncarnation::ranOnOtherDisk)
-            .anyMatch(predecessor -> predecessor.incarnationId().equals(previous.incarnationId()));
   }
 
   private static boolean hasEnded(

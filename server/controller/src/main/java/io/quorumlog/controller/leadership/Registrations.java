@@ -49,7 +49,7 @@ public final class Registrations {
           new ControllerResponse.Rejected(request.supportedLevels().describeMismatch(level)));
     }
     DiskCheck diskCheck =
-        previous == null ? new DiskCheck.Unverified() : DiskCheck.checkDisk(previous, request);
+        previous == null ? new DiskCheck.Unverified() : DiskCheck.checkDisk(image, previous, request);
     BrokerRegistration registration =
         new BrokerRegistration(
             request.brokerId(),

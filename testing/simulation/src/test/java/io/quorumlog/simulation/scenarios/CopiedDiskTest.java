@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulated.SimulatedDisk;
+import io.quorumlog.simulation.client.AdminRequests;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -33,7 +38,7 @@ class CopiedDiskTest {
   @ParameterizedTest
   @EnumSource
   void electsRecentImagesOfAllReplicasOnlyAfterConfirmation(Copy copy) {
-    restoreRecentImages(copy);
+    restoreRecentImages(copy, List.of("second"));
 
     scenario.assertStaysLeaderless();
     recovery.losePower(1, 2, 3);
@@ -42,6 +47,42 @@ class CopiedDiskTest {
 
     recovery.confirmReplacedProcesses();
     scenario.assertReplicasHold("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsOriginalsThatReplaceRegisteredCopies(boolean restartsCopies) {
+    List<SimulatedDisk.Snapshot> originals = restoreRecentImages(Copy.VOLUME, List.of("second"));
+    if (restartsCopies) {
+      recovery.losePower(1, 2, 3);
+      scenario.startStoppedNodes();
+    }
+    scenario.assertStaysLeaderless();
+
+    restoreOriginals(originals);
+
+    scenario.assertReplicasHold("first", "second");
+  }
+
+  /** The originals have the longer WALs, so their positions show no rollback. */
+  @Test
+  void electsNoOriginalInPartitionThatOnlyCopiesHaveHeld() {
+    List<SimulatedDisk.Snapshot> originals =
+        restoreRecentImages(Copy.VOLUME, Scenario.createValues("second", 100));
+    scenario.assertStaysLeaderless();
+    TopicPartition partition = new TopicPartition("payments", 0);
+    CreatableTopic topic =
+        new CreatableTopic().setName(partition.topic()).setNumPartitions(-1).setReplicationFactor((short) -1);
+    topic.assignments().add(new CreatableReplicaAssignment().setBrokerIds(List.of(1, 2, 3)));
+    new AdminRequests(scenario.client, 1).createTopic(topic, _ -> {});
+    scenario.runForMillis(5000);
+    assertThat(scenario.cluster.getLeaderId(partition)).isOne();
+
+    restoreOriginals(originals);
+    scenario.waitForLeader();
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.cluster.getState(partition).leaderId()).isEqualTo(PartitionState.NO_LEADER);
   }
 
   @Test
@@ -122,17 +163,31 @@ class CopiedDiskTest {
     scenario.assertReplicasHold("first");
   }
 
-  /** No controller records a position after the images, which lack an acknowledged record. */
-  private void restoreRecentImages(Copy copy) {
+  /** No controller records a position after the images, which lack {@code laterValues}. */
+  private List<SimulatedDisk.Snapshot> restoreRecentImages(Copy copy, List<String> laterValues) {
     scenario.produceValues("first");
     scenario.cluster.stopCheckingHistory();
     scenario.getControllerMachines().forEach(machine -> machine.losePower());
-    List<SimulatedDisk.Snapshot> images =
-        IntStream.of(1, 2, 3).mapToObj(id -> scenario.getDisk(id).takeSnapshot()).toList();
-    scenario.produceValues("second");
+    List<SimulatedDisk.Snapshot> images = takeSnapshots();
+    scenario.produceValues(laterValues);
     loseAllPower();
-    IntStream.of(1, 2, 3).forEach(id -> scenario.getDisk(id).restoreSnapshot(images.get(id - 1)));
-    changeDisks(copy::markDisk);
+    List<SimulatedDisk.Snapshot> originals = takeSnapshots();
+    startOnSnapshots(images, copy::markDisk);
+    return originals;
+  }
+
+  private void restoreOriginals(List<SimulatedDisk.Snapshot> originals) {
+    recovery.losePower(1, 2, 3);
+    startOnSnapshots(originals, disk -> disk.setVolumeIds(List.of("volume")));
+  }
+
+  private List<SimulatedDisk.Snapshot> takeSnapshots() {
+    return IntStream.of(1, 2, 3).mapToObj(id -> scenario.getDisk(id).takeSnapshot()).toList();
+  }
+
+  private void startOnSnapshots(List<SimulatedDisk.Snapshot> snapshots, Consumer<SimulatedDisk> change) {
+    IntStream.of(1, 2, 3).forEach(id -> scenario.getDisk(id).restoreSnapshot(snapshots.get(id - 1)));
+    changeDisks(change);
     scenario.startStoppedNodes();
     recovery.waitUntilServingClients(1, 2, 3);
   }
