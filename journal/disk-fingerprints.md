@@ -31,6 +31,16 @@ The object store gets one token for each device.
 
 Storing the fingerprint in the registration would need no local state, but would add it to every node's image.
 
+A model-run review then looked for unchanged disks that count as copies after a reboot:
+
+| Change | Result |
+|---|---|
+| Device numbers, the paths of a multipath device, some members of an array, a container's mount | No copy |
+| All devices are replaced under a running broker, by `pvmove` or member by member | Was a copy after the next power loss. The broker now lists its devices every 5 minutes |
+| Another kernel or driver reports another type of identifier for the same device | Was a copy. Only identifiers of the same types are compared now. The bucket's tokens still differ |
+| A part of sysfs is unreadable | Stopped the broker's start. It now means no identifiers |
+| A file system renumbers its inodes at each mount, or a hypervisor derives serial numbers from slots that change | Still a copy |
+
 ## Costs
 
 - After a power loss, a partition whose ISR and ELR are all on copies waits for `confirm-stopped`. So does a restore from a backup of killed or running brokers.

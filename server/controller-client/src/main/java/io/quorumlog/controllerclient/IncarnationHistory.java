@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,8 @@ public final class IncarnationHistory {
   /** The controller needs the last registered process, after which others may have failed. */
   private static final int MAX_PREDECESSOR_COUNT = 256;
 
+  private static final long DEVICE_CHECK_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   /** The process that wrote the file, and its predecessors, oldest first. */
   private record Contents(
       UUID incarnationId,
@@ -60,11 +63,13 @@ public final class IncarnationHistory {
   private final UUID directoryId;
   private final UUID incarnationId;
   private final long recoveredWalPosition;
-  private final DiskFingerprint fingerprint;
   private final List<EndedIncarnation> predecessors;
   private final LongConsumer sharedWalPosition;
   private @Nullable Worker worker;
   private boolean isShuttingDown;
+
+  /** After the constructor, only the worker uses it. */
+  private volatile DiskFingerprint fingerprint;
 
   /** Whether the cluster is known to have the level of fingerprints. The worker reads it too. */
   private volatile boolean storesFingerprint;
@@ -92,6 +97,7 @@ public final class IncarnationHistory {
         runtime
             .getSharedMemory()
             .createEntry(directoryId, new SharedMemory.Entry(incarnationId, recoveredWalPosition));
+    scheduleDeviceCheck();
   }
 
   UUID getIncarnationId() {
@@ -163,6 +169,38 @@ public final class IncarnationHistory {
       }
     }
     return List.copyOf(all.subList(Math.max(0, all.size() - MAX_PREDECESSOR_COUNT), all.size()));
+  }
+
+  private void scheduleDeviceCheck() {
+    loop.schedule(
+        DEVICE_CHECK_INTERVAL_NANOS,
+        () -> {
+          if (!isShuttingDown) {
+            getOrCreateWorker()
+                .submit(
+                    this::refreshFingerprint,
+                    hasChanged -> {
+                      if (hasChanged) {
+                        submitWrite();
+                      }
+                    },
+                    failure -> LOG.warn("Cannot list the devices of {}: {}", runtime.getDisk().getPath(), failure.toString()));
+            scheduleDeviceCheck();
+          }
+        });
+  }
+
+  /**
+   * Returns whether the devices have changed. A volume can move to other devices while it is in
+   * use, and must not count as a copy after the next power loss. Blocks.
+   */
+  private boolean refreshFingerprint() throws IOException {
+    List<String> volumeIds = runtime.getDisk().listVolumeIds();
+    if (volumeIds.isEmpty() || volumeIds.equals(fingerprint.volumeIds())) {
+      return false;
+    }
+    fingerprint = new DiskFingerprint(fingerprint.fileIdentity(), volumeIds);
+    return true;
   }
 
   /** Until the file names this process, its successor ignores the position in shared memory. */

@@ -3,6 +3,7 @@ package io.quorumlog.runtime.system;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,14 +21,17 @@ record BlockDevices(Path root) {
   /**
    * Returns the sorted identifiers of the devices below a file's {@code st_dev}. A partition, a
    * logical volume and an array count by their devices, because a clone copies their own ids.
+   * Returns none if the tree is unreadable, because a part of them could look like a clone.
    */
-  List<String> listDeviceIds(long deviceNumber) throws IOException {
+  List<String> listDeviceIds(long deviceNumber) {
     long major = ((deviceNumber >>> 8) & 0xfff) | ((deviceNumber >>> 32) & 0xffff_f000L);
     long minor = (deviceNumber & 0xff) | ((deviceNumber >>> 12) & 0xffff_ff00L);
     Path device = root.resolve("dev/block/" + major + ":" + minor);
     NavigableSet<String> ids = new TreeSet<>();
-    if (Files.exists(device)) {
+    try {
       collectIds(device.toRealPath(), ids);
+    } catch (IOException | UncheckedIOException _) {
+      return List.of();
     }
     return List.copyOf(ids);
   }

@@ -35,8 +35,18 @@ class BlockDevicesTest {
   }
 
   @Test
-  void findsNoIdOfFileSystemWithoutBlockDevice() throws IOException {
+  void findsNoIdOfFileSystemWithoutBlockDevice() {
     assertThat(new BlockDevices(root).listDeviceIds(42)).isEmpty();
+  }
+
+  @Test
+  void findsNoIdIfLowerDeviceHasDisappeared() throws IOException {
+    writeAttribute("sda/device/wwid", "naa.1\n");
+    createLink("devices/md0/slaves/sda", "sda");
+    createLink("devices/md0/slaves/sdb", "sdb");
+    createLink("dev/block/9:0", "md0");
+
+    assertThat(new BlockDevices(root).listDeviceIds(0x900)).isEmpty();
   }
 
   private void writeAttribute(String name, String value) throws IOException {

@@ -146,6 +146,18 @@ class CopiedDiskTest {
   }
 
   @Test
+  void needsNoConfirmationIfAllDevicesWereReplacedUnderRunningBrokers() {
+    scenario.produceValues("first");
+    changeDisks(disk -> disk.setVolumeIds(List.of("replacement")));
+    scenario.runForMillis(300_000);
+    loseAllPower();
+
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold("first");
+  }
+
+  @Test
   void presumesRestartBelowFeatureLevelOfFingerprints() {
     scenario =
         new Scenario(
