@@ -92,9 +92,8 @@ sealed interface DiskCheck {
           syncedWalPosition,
           "its walPosition=%d is below the synced %d".formatted(walPosition, syncedWalPosition));
     }
-    if (finalWalPosition != EndedIncarnation.UNKNOWN_POSITION) {
-      return new Verified();
-    }
-    return isCopy ? new Copied() : new Unverified();
+    return finalWalPosition == EndedIncarnation.UNKNOWN_POSITION
+        ? (isCopy ? new Copied() : new Unverified())
+        : new Verified();
   }
 }
