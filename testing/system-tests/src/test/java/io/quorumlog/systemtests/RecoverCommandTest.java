@@ -267,6 +267,18 @@ class RecoverCommandTest {
   }
 
   /** Leaves brokers 1 and 2 running without the value "second", and waits for the diagnosis. */
+  @Test
+  void leavesNodesRunningIfClusterStartFindsOnlyCopies() throws Exception {
+    rollBackInPowerLoss(List.of(1, 2, 3), /* isInPlace= */ false);
+    Path directory = cluster.getDirectory().path();
+
+    Commands.runQuorumlog("cluster", "start", "--dir", directory, "--timeout", 30)
+        .assertFailsWith("the nodes keep running", "confirm-stopped");
+
+    Commands.runQuorumlog("confirm-stopped", "--dir", directory, 1, 2, 3).getSuccessfulOutput();
+    Commands.runQuorumlog("cluster", "start", "--dir", directory).getSuccessfulOutput();
+  }
+
   private void rollBackTwoBrokersInPowerLoss() throws Exception {
     rollBackInPowerLoss(List.of(1, 2), /* isInPlace= */ true);
     startNodes(CONTROLLER_ID, 1, 2);

@@ -113,7 +113,8 @@ public final class ClusterProcesses {
 
   /**
    * Starts every stopped node and waits until all serve. If that fails, stops the nodes that it
-   * started, unless only single disks' brokers have failed.
+   * started, unless only single disks' brokers have failed, or a partition of the offsets topic
+   * waits for an operator, whose commands need running nodes.
    */
   public void startCluster(Duration timeout) throws IOException, InterruptedException {
     checkPortsUnused();
@@ -125,6 +126,15 @@ public final class ClusterProcesses {
     try {
       failedBrokers = new ReadinessWaiter(directory, this).waitUntilReady(timeout);
     } catch (StartupException e) {
+      if (spawned.stream().allMatch(this::isRunning)
+          && directory.readManifest().nodes().stream()
+              .flatMap(node -> directory.listMembers(node).stream())
+              .anyMatch(NodeProbe::reportsLeaderlessOffsets)) {
+        throw new StartupException(
+            "a partition of the offsets topic has no leader after %d s, and the nodes keep running. The active controller's log gives the reason. If %s is a copy of a cluster that had not stopped cleanly, run `quorumlog confirm-stopped` with the broker ids in that log"
+                .formatted(timeout.toSeconds(), directory.path()),
+            e);
+      }
       killNodes(spawned);
       throw e;
     }

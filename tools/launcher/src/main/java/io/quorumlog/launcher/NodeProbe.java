@@ -58,6 +58,17 @@ public final class NodeProbe {
                                         .allMatch(partition -> partition.leaderId() >= 0)));
   }
 
+  /** Returns whether {@code node} is a broker that lists an offsets partition without a leader. */
+  static boolean reportsLeaderlessOffsets(NodeEntry node) {
+    return node.role() == NodeRole.BROKER
+        && probeNode(
+            node,
+            metadata ->
+                metadata.topics().stream()
+                    .flatMap(topic -> topic.partitions().stream())
+                    .anyMatch(partition -> partition.leaderId() < 0));
+  }
+
   /** A broker must list itself as a live broker. */
   public static boolean isAnswering(NodeEntry node) {
     return probeNode(node, metadata -> metadata.brokers().find(node.id()) != null);
