@@ -16,7 +16,10 @@ If both may have changed it, a warning names the key. A topic's settings are one
 | Take the union or the stricter value | A missing ACL may be a new one or a revoked one, and passwords have no order |
 | Store the offset of its last change with every value | Exact, but not built: it adds to the snapshot and to every node's heap for up to 200,000 entries |
 
-**Still open.** If both histories have taken a snapshot since they diverged, which takes 5,000 entries or 2 MiB in each, the higher Raft epoch decides, with that warning
+A later model-run test showed that the first fix read only one log of each history. That could be a broker's, which takes a snapshot after 128 KiB, so revoked access returned although a controller's log had the proof (2 of 2 runs).
+The merge now combines all logs of a history that connect without a gap (`usesLogOfControllerIfOnlyBrokerOfItsHistoryHasSnapshot`).
+
+**Still open.** If all inventoried nodes of both histories have taken a snapshot since they diverged, which takes at least 5,000 entries or 2 MiB on a controller and 128 KiB on a broker, the higher Raft epoch decides, with that warning
 (`keepsChangeOfLostMetadataAfterSnapshotsOfBothHistories`, expected to fail).
 
 **Cost.** An inventory has a new component, so `build` must be of the same release as `inventory`, or later.

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The histories into which the nodes' metadata logs have diverged. Controllers that ran on an older
@@ -21,8 +20,7 @@ final class MetadataHistories {
   record Head(
       int nodeId,
       EpochHistory epochs,
-      ClusterImage image,
-      @Nullable SettingChanges settingChanges) {
+      ClusterImage image) {
     /** Returns the end of the entries that both histories are known to share. */
     long findDivergenceOffset(Head other) {
       long offset = 0;
@@ -45,6 +43,7 @@ final class MetadataHistories {
 
   private final List<Head> heads = new ArrayList<>();
   private final Map<Integer, List<Head>> headsByNodeId = new HashMap<>();
+  private final Map<Integer, SettingChanges> settingChangesByHeadId = new HashMap<>();
 
   /** Must be called in descending order of the inventories' log positions. */
   void addInventory(NodeInventory inventory, ClusterImage image) {
@@ -59,10 +58,23 @@ final class MetadataHistories {
             .toList();
     if (containingHeads.isEmpty()) {
       heads.add(
-          new Head(nodeId, inventory.metadata().history(), image, inventory.settingChanges()));
+          new Head(nodeId, inventory.metadata().history(), image));
       containingHeads = List.of(heads.getLast());
     }
     headsByNodeId.put(nodeId, containingHeads);
+    SettingChanges changes = inventory.settingChanges();
+    if (changes != null) {
+      for (Head head : containingHeads) {
+        settingChangesByHeadId.put(
+            head.nodeId(), getSettingChanges(head).mergePrefix(changes, image.getEndOffset()));
+      }
+    }
+  }
+
+  /** Combines the logs of the history of {@code head}, whose snapshots have different offsets. */
+  SettingChanges getSettingChanges(Head head) {
+    return settingChangesByHeadId.getOrDefault(
+        head.nodeId(), new SettingChanges(head.image().getEndOffset(), List.of()));
   }
 
   /** Returns the head with the highest log position. */

@@ -190,7 +190,7 @@ public final class MetadataRecovery {
     image = applyRecords(image, lostTopics.planDeletions(absentIds, onWarning));
     image =
         lostTopics.restoreTopics(image, partitionId -> getLogs(partitionId).keySet(), onWarning);
-    image = applyRecords(image, SettingsMerge.planChanges(image, histories.getHeads(), onWarning));
+    image = applyRecords(image, SettingsMerge.planChanges(image, histories, onWarning));
     image = applyRecords(image, planSettings(image));
     image = applyRecords(image, planRestart(image));
     var position =

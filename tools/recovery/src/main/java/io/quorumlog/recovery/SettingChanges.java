@@ -9,6 +9,9 @@ import io.quorumlog.raft.log.StoredMetadataLog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,24 @@ record SettingChanges(long snapshotOffset, List<Change> changes) {
       }
     }
     return new SettingChanges(snapshotOffset, List.copyOf(changesByKey.values()));
+  }
+
+  /**
+   * Adds the changes of {@code prefix}, a log of the same history that ends at {@code
+   * prefixEndOffset}. It lowers the {@code snapshotOffset} only if it leaves no gap.
+   */
+  SettingChanges mergePrefix(SettingChanges prefix, long prefixEndOffset) {
+    Map<SettingKey, Change> changesByKey = new LinkedHashMap<>();
+    Stream.concat(prefix.changes.stream(), changes.stream())
+        .forEach(
+            change ->
+                changesByKey.merge(
+                    change.key(), change, BinaryOperator.maxBy(Comparator.comparingLong(Change::endOffset))));
+    return new SettingChanges(
+        prefixEndOffset >= snapshotOffset
+            ? Math.min(snapshotOffset, prefix.snapshotOffset)
+            : snapshotOffset,
+        List.copyOf(changesByKey.values()));
   }
 
   private static List<? extends SettingKey> listChangedKeys(MetadataRecord record) {

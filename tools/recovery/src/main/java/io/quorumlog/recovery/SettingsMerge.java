@@ -42,7 +42,7 @@ final class SettingsMerge {
     final long snapshotOffset;
     final Map<Integer, Long> divergenceOffsetsByNodeId = new HashMap<>();
 
-    Version(Head head) {
+    Version(Head head, SettingChanges log) {
       this.head = head;
       ClusterImage image = head.image();
       for (TopicImage topic : image.getTopics()) {
@@ -63,11 +63,8 @@ final class SettingsMerge {
             SettingKey.Security.fromChange(change),
             new MetadataRecord.ChangeSecurity(List.of(change)));
       }
-      SettingChanges log = head.settingChanges();
-      snapshotOffset = log == null ? image.getEndOffset() : log.snapshotOffset();
-      if (log != null) {
-        log.changes().forEach(change -> changeOffsetsByKey.put(change.key(), change.endOffset()));
-      }
+      snapshotOffset = log.snapshotOffset();
+      log.changes().forEach(change -> changeOffsetsByKey.put(change.key(), change.endOffset()));
     }
 
     /** Returns null for a topic that this history lacks. */
@@ -101,9 +98,9 @@ final class SettingsMerge {
   private final List<Version> versions;
   private final Consumer<String> onWarning;
 
-  private SettingsMerge(ClusterImage image, List<Head> heads, Consumer<String> onWarning) {
+  private SettingsMerge(ClusterImage image, MetadataHistories histories, Consumer<String> onWarning) {
     this.image = image;
-    this.versions = heads.stream().map(Version::new).toList();
+    this.versions = histories.getHeads().stream().map(head -> new Version(head, histories.getSettingChanges(head))).toList();
     this.onWarning = onWarning;
   }
 
@@ -113,8 +110,8 @@ final class SettingsMerge {
    * @param image the first head's, with the topics that the recovery keeps
    */
   static List<MetadataRecord> planChanges(
-      ClusterImage image, List<Head> heads, Consumer<String> onWarning) {
-    return heads.size() == 1 ? List.of() : new SettingsMerge(image, heads, onWarning).mergeKeys();
+      ClusterImage image, MetadataHistories histories, Consumer<String> onWarning) {
+    return histories.getHeads().size() == 1 ? List.of() : new SettingsMerge(image, histories, onWarning).mergeKeys();
   }
 
   private List<MetadataRecord> mergeKeys() {

@@ -116,6 +116,23 @@ class DivergedSettingsTest {
   }
 
   @Test
+  void usesLogOfControllerIfOnlyBrokerOfItsHistoryHasSnapshot() throws IOException {
+    setQuota("lost", 1000);
+    MetadataLoss loss = backUpWithoutSpareBroker();
+    setQuota("lost", 2000);
+    forceSnapshots();
+    restoreWithSpareBroker(loss);
+    // More than 128 KiB in one entry, after which brokers take an early snapshot.
+    createAcls(SPARE_BROKER_ID, Scenario.createValues("t".repeat(200), 800));
+    scenario.runForMillis(45_000);
+
+    recoverAndStart(loss);
+
+    assertThat(getQuotas()).containsEntry("lost", 2000L);
+    assertThat(loss.warnings).noneMatch(warning -> warning.contains("clientId=lost"));
+  }
+
+  @Test
   void warnsIfSnapshotsHideWhichHistoryHasChangedQuota() throws IOException {
     MetadataLoss loss = recoverAfterSnapshotsOfBothHistories();
 
@@ -240,7 +257,11 @@ class DivergedSettingsTest {
   }
 
   private void createAcl(String topicName) {
-    var creation =
+    createAcls(1, List.of(topicName));
+  }
+
+  private void createAcls(int brokerId, List<String> topicNames) {
+    var creations = topicNames.stream().map(topicName ->
         new CreateAclsRequestData.AclCreation()
             .setResourceType(ResourceType.TOPIC.code())
             .setResourceName(topicName)
@@ -248,10 +269,10 @@ class DivergedSettingsTest {
             .setPrincipal("User:kept")
             .setHost(Acl.WILDCARD)
             .setOperation(AclOperation.READ.code())
-            .setPermissionType(AclPermissionType.ALLOW.code());
-    var request = new CreateAclsRequestData().setCreations(List.of(creation));
+            .setPermissionType(AclPermissionType.ALLOW.code())).toList();
+    var request = new CreateAclsRequestData().setCreations(creations);
     assertThat(
-            sendRequest(1, request, 3, CreateAclsResponseData.class)
+            sendRequest(brokerId, request, 3, CreateAclsResponseData.class)
                 .results()
                 .getFirst()
                 .errorCode())
