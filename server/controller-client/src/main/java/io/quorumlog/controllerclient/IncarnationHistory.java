@@ -184,7 +184,11 @@ public final class IncarnationHistory {
                         submitWrite();
                       }
                     },
-                    failure -> LOG.warn("Cannot list the devices of {}: {}", runtime.getDisk().getPath(), failure.toString()));
+                    failure ->
+                        LOG.warn(
+                            "Cannot list the devices of {}: {}",
+                            runtime.getDisk().getPath(),
+                            failure.toString()));
             scheduleDeviceCheck();
           }
         });

@@ -62,7 +62,11 @@ final class HandoverEditor {
       detachedProcesses.merge(
           broker.brokerId(),
           new DetachedProcess(
-              endOffset, broker.incarnationId(), broker.directoryId(), broker.internalEndpoint(), hasKnownCopy),
+              endOffset,
+              broker.incarnationId(),
+              broker.directoryId(),
+              broker.internalEndpoint(),
+              hasKnownCopy),
           DetachedProcess::mergeWith);
     }
   }

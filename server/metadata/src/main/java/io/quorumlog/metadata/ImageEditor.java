@@ -173,7 +173,8 @@ final class ImageEditor {
       case MetadataRecord.DetachProcess(int brokerId) ->
           editHandovers().detachProcess(getBroker(brokerId), /* hasKnownCopy= */ false);
       case MetadataRecord.DetachOriginalProcess(int brokerId) ->
-          editHandovers(FeatureLevels.DISK_FINGERPRINTS).detachProcess(getBroker(brokerId), /* hasKnownCopy= */ true);
+          editHandovers(FeatureLevels.DISK_FINGERPRINTS)
+              .detachProcess(getBroker(brokerId), /* hasKnownCopy= */ true);
       case MetadataRecord.EndDetachedProcess(int brokerId) ->
           editHandovers().endDetachedProcess(brokerId);
       case MetadataRecord.PresumeRestart(int brokerId) ->

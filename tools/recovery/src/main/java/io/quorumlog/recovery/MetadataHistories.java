@@ -17,10 +17,7 @@ import java.util.Objects;
  */
 final class MetadataHistories {
   /** The latest inventory of one history. */
-  record Head(
-      int nodeId,
-      EpochHistory epochs,
-      ClusterImage image) {
+  record Head(int nodeId, EpochHistory epochs, ClusterImage image) {
     /** Returns the end of the entries that both histories are known to share. */
     long findDivergenceOffset(Head other) {
       long offset = 0;
@@ -57,8 +54,7 @@ final class MetadataHistories {
                         && image.getLastBrokerEpoch() <= head.image().getLastBrokerEpoch())
             .toList();
     if (containingHeads.isEmpty()) {
-      heads.add(
-          new Head(nodeId, inventory.metadata().history(), image));
+      heads.add(new Head(nodeId, inventory.metadata().history(), image));
       containingHeads = List.of(heads.getLast());
     }
     headsByNodeId.put(nodeId, containingHeads);

@@ -6,10 +6,10 @@ import io.quorumlog.metadata.MetadataBatches;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.raft.log.LogEntry;
 import io.quorumlog.raft.log.StoredMetadataLog;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Comparator;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,9 @@ record SettingChanges(long snapshotOffset, List<Change> changes) {
         .forEach(
             change ->
                 changesByKey.merge(
-                    change.key(), change, BinaryOperator.maxBy(Comparator.comparingLong(Change::endOffset))));
+                    change.key(),
+                    change,
+                    BinaryOperator.maxBy(Comparator.comparingLong(Change::endOffset))));
     return new SettingChanges(
         prefixEndOffset >= snapshotOffset
             ? Math.min(snapshotOffset, prefix.snapshotOffset)

@@ -98,9 +98,13 @@ final class SettingsMerge {
   private final List<Version> versions;
   private final Consumer<String> onWarning;
 
-  private SettingsMerge(ClusterImage image, MetadataHistories histories, Consumer<String> onWarning) {
+  private SettingsMerge(
+      ClusterImage image, MetadataHistories histories, Consumer<String> onWarning) {
     this.image = image;
-    this.versions = histories.getHeads().stream().map(head -> new Version(head, histories.getSettingChanges(head))).toList();
+    this.versions =
+        histories.getHeads().stream()
+            .map(head -> new Version(head, histories.getSettingChanges(head)))
+            .toList();
     this.onWarning = onWarning;
   }
 
@@ -111,7 +115,9 @@ final class SettingsMerge {
    */
   static List<MetadataRecord> planChanges(
       ClusterImage image, MetadataHistories histories, Consumer<String> onWarning) {
-    return histories.getHeads().size() == 1 ? List.of() : new SettingsMerge(image, histories, onWarning).mergeKeys();
+    return histories.getHeads().size() == 1
+        ? List.of()
+        : new SettingsMerge(image, histories, onWarning).mergeKeys();
   }
 
   private List<MetadataRecord> mergeKeys() {

@@ -111,16 +111,17 @@ public final class BrokerTransitions {
   /**
    * Follows the registration that replaces {@code previous}. A leaderless partition commits
    * nothing, so it remembers a disk that {@code check} shows to be replaced by another one or by a
-   * copy, and takes it into its ELR again if it {@code isBack} before the partition has a
-   * leader.
+   * copy, and takes it into its ELR again if it {@code isBack} before the partition has a leader.
    */
   void exchangeDisk(BrokerRegistration previous, DiskCheck check, Predicate<ReplacedDisk> isBack) {
     ReplacedDisk previousDisk =
-        switch (check) { case DiskCheck.RolledBack(long syncedWalPosition, _) -> new ReplacedDisk(
-                previous.brokerId(),
-                previous.directoryId(),
-                previous.incarnationId(),
-                syncedWalPosition);
+        switch (check) {
+          case DiskCheck.RolledBack(long syncedWalPosition, _) ->
+              new ReplacedDisk(
+                  previous.brokerId(),
+                  previous.directoryId(),
+                  previous.incarnationId(),
+                  syncedWalPosition);
           case DiskCheck.Copied _ -> ReplacedDisk.fromRegistration(previous);
           case DiskCheck.Verified _, DiskCheck.Unverified _ -> null;
         };
@@ -207,7 +208,8 @@ public final class BrokerTransitions {
       change = PartitionTransitions.removeCandidates(change, state.getReplicaBit(brokerId));
     }
     if (diskExchange != null
-        && (state.leaderId() == PartitionState.NO_LEADER || (leaderId == PartitionState.NO_LEADER && diskExchange.previousDisk() != null))) {
+        && (state.leaderId() == PartitionState.NO_LEADER
+            || (leaderId == PartitionState.NO_LEADER && diskExchange.previousDisk() != null))) {
       // Each partition has its own history.
       for (long mask = group.indexMask(); mask != 0; mask &= mask - 1) {
         PartitionGroup part = group.selectPartitions(Long.lowestOneBit(mask));
@@ -254,7 +256,8 @@ public final class BrokerTransitions {
     boolean isBack =
         disks.removeIf(
             disk -> disk.brokerId() == exchange.brokerId() && exchange.isBack().test(disk));
-    if (exchange.previousDisk() != null && ((state.isrMask() | state.elrMask()) & replicaBit) != 0) {
+    if (exchange.previousDisk() != null
+        && ((state.isrMask() | state.elrMask()) & replicaBit) != 0) {
       disks.add(exchange.previousDisk());
     }
     if (!disks.equals(history.replacedDisks())) {

@@ -41,13 +41,14 @@ sealed interface DiskCheck {
           previous.walPosition(), "its original directory lacks what was written to the copy");
     }
     DiskCheck check = checkDisk(ReplacedDisk.fromRegistration(previous), request);
-    return check instanceof Copied
-            && image.getFeatures().level() < FeatureLevels.DISK_FINGERPRINTS
+    return check instanceof Copied && image.getFeatures().level() < FeatureLevels.DISK_FINGERPRINTS
         ? new Unverified()
         : check;
   }
 
-  /** Returns whether the directory of {@code request} has had that process, and is no known copy. */
+  /**
+   * Returns whether the directory of {@code request} has had that process, and is no known copy.
+   */
   static boolean hasRunOnThisDisk(@Nullable UUID incarnationId, Register request) {
     return request.predecessors().stream()
         .anyMatch(ended -> ended.incarnationId().equals(incarnationId) && !ended.ranOnOtherDisk());

@@ -49,7 +49,9 @@ public final class Registrations {
           new ControllerResponse.Rejected(request.supportedLevels().describeMismatch(level)));
     }
     DiskCheck diskCheck =
-        previous == null ? new DiskCheck.Unverified() : DiskCheck.checkDisk(image, previous, request);
+        previous == null
+            ? new DiskCheck.Unverified()
+            : DiskCheck.checkDisk(image, previous, request);
     BrokerRegistration registration =
         new BrokerRegistration(
             request.brokerId(),

@@ -72,7 +72,10 @@ class CopiedDiskTest {
     scenario.assertStaysLeaderless();
     TopicPartition partition = new TopicPartition("payments", 0);
     CreatableTopic topic =
-        new CreatableTopic().setName(partition.topic()).setNumPartitions(-1).setReplicationFactor((short) -1);
+        new CreatableTopic()
+            .setName(partition.topic())
+            .setNumPartitions(-1)
+            .setReplicationFactor((short) -1);
     topic.assignments().add(new CreatableReplicaAssignment().setBrokerIds(List.of(1, 2, 3)));
     new AdminRequests(scenario.client, 1).createTopic(topic, _ -> {});
     scenario.runForMillis(5000);
@@ -197,8 +200,10 @@ class CopiedDiskTest {
     return IntStream.of(1, 2, 3).mapToObj(id -> scenario.getDisk(id).takeSnapshot()).toList();
   }
 
-  private void startOnSnapshots(List<SimulatedDisk.Snapshot> snapshots, Consumer<SimulatedDisk> change) {
-    IntStream.of(1, 2, 3).forEach(id -> scenario.getDisk(id).restoreSnapshot(snapshots.get(id - 1)));
+  private void startOnSnapshots(
+      List<SimulatedDisk.Snapshot> snapshots, Consumer<SimulatedDisk> change) {
+    IntStream.of(1, 2, 3)
+        .forEach(id -> scenario.getDisk(id).restoreSnapshot(snapshots.get(id - 1)));
     changeDisks(change);
     scenario.startStoppedNodes();
     recovery.waitUntilServingClients(1, 2, 3);

@@ -11,7 +11,10 @@ class DamagedTailsTest {
   private static final List<String> VALUES = List.of("first", "second", "third", "fourth");
 
   private final Scenario scenario =
-      new Scenario(RecoveryScenario.createBuilder().setting("log.wal.bypass.bytes", 128).setting("log.index.interval.bytes", 512));
+      new Scenario(
+          RecoveryScenario.createBuilder()
+              .setting("log.wal.bypass.bytes", 128)
+              .setting("log.index.interval.bytes", 512));
   private final RecoveryScenario recovery = new RecoveryScenario(scenario);
 
   @Test

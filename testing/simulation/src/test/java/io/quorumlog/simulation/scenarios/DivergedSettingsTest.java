@@ -261,15 +261,19 @@ class DivergedSettingsTest {
   }
 
   private void createAcls(int brokerId, List<String> topicNames) {
-    var creations = topicNames.stream().map(topicName ->
-        new CreateAclsRequestData.AclCreation()
-            .setResourceType(ResourceType.TOPIC.code())
-            .setResourceName(topicName)
-            .setResourcePatternType(PatternType.LITERAL.code())
-            .setPrincipal("User:kept")
-            .setHost(Acl.WILDCARD)
-            .setOperation(AclOperation.READ.code())
-            .setPermissionType(AclPermissionType.ALLOW.code())).toList();
+    var creations =
+        topicNames.stream()
+            .map(
+                topicName ->
+                    new CreateAclsRequestData.AclCreation()
+                        .setResourceType(ResourceType.TOPIC.code())
+                        .setResourceName(topicName)
+                        .setResourcePatternType(PatternType.LITERAL.code())
+                        .setPrincipal("User:kept")
+                        .setHost(Acl.WILDCARD)
+                        .setOperation(AclOperation.READ.code())
+                        .setPermissionType(AclPermissionType.ALLOW.code()))
+            .toList();
     var request = new CreateAclsRequestData().setCreations(creations);
     assertThat(
             sendRequest(brokerId, request, 3, CreateAclsResponseData.class)
