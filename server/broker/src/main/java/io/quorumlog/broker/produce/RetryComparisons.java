@@ -36,6 +36,12 @@ final class RetryComparisons {
   /** Charged for each batch, so that the byte limit also bounds the count. */
   private static final int OVERHEAD_BYTES = 512;
 
+  /** No further byte comparison starts while the running ones read this much. */
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** Charged for each read, which bounds their count. */
+  private static final int READ_OVERHEAD_BYTES = 16 << 10;
+
   /** What is known about one batch. Its offsets hold only in the leader epoch of its append. */
   final class Comparison {
     final Set<Long> differentBatchOffsets = new HashSet<>();
@@ -61,9 +67,11 @@ final class RetryComparisons {
         return true;
       }
       limit.addBytes(batch.readableBytes() + OVERHEAD_BYTES);
-      tasks.addLast(new Task(this, ByteBuffer.wrap(ByteBufUtil.getBytes(batch)), stored));
-      if (tasks.size() == 1) {
-        scheduleFirstTask();
+      var task = new Task(this, ByteBuffer.wrap(ByteBufUtil.getBytes(batch)), stored);
+      tasks.addLast(task);
+      unreadTasks.addLast(task);
+      if (unreadTasks.size() == 1) {
+        services.loop().execute(RetryComparisons.this::advanceTasks);
       }
       return true;
     }
@@ -75,13 +83,26 @@ final class RetryComparisons {
         return false;
       }
       LogSlice slice = leader.getLog().readFromMemory(stored.baseOffset(), stored.endOffset(), 1);
-      return slice != null
-          && slice.getSizeBytes() == batch.readableBytes()
-          && RecordComparison.haveEqualPayloads(batch.slice(), copyAndRelease(slice));
+      return slice != null && hasEqualBytes(batch.slice(), slice);
     }
   }
 
-  private record Task(Comparison comparison, ByteBuffer batch, SequenceCheck.Duplicate stored) {
+  private static final class Task {
+    final Comparison comparison;
+    final ByteBuffer batch;
+    final SequenceCheck.Duplicate stored;
+
+    /** Whether the byte comparison has ended or was skipped. */
+    boolean isRead;
+
+    boolean hasEqualBytes;
+
+    Task(Comparison comparison, ByteBuffer batch, SequenceCheck.Duplicate stored) {
+      this.comparison = comparison;
+      this.batch = batch;
+      this.stored = stored;
+    }
+
     /** Returns whether the batch's header shows that it is a retry. KafkaJS stamps each attempt. */
     boolean hasStoredTimestamp() {
       return !comparison.isFromKafkaJs
@@ -95,8 +116,17 @@ final class RetryComparisons {
   private final ValidatorPool validators;
   private final BatchQueueLimit limit;
 
-  /** Only the first one runs, so at most one stored batch is in memory. */
+  /** They finish in order. Only the first one reads a stored batch of any size, and decodes it. */
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+
+  /**
+   * The tasks whose byte comparison has not started. Those comparisons run concurrently, or
+   * thousands of retries would time out faster than a busy broker reads them one by one.
+   */
+  private final ArrayDeque<Task> unreadTasks = new ArrayDeque<>();
+
+  private long readBytes;
+  private boolean isComparingRecords;
 
   RetryComparisons(BrokerServices services, LeaderLookup leaders, ValidatorPool validators) {
     this.services = services;
@@ -132,23 +162,70 @@ final class RetryComparisons {
             || batch.getLong(BatchHeader.BASE_TIMESTAMP) < 0);
   }
 
-  private void scheduleFirstTask() {
-    services.loop().execute(this::readStoredBatch);
+  private void advanceTasks() {
+    while (!unreadTasks.isEmpty() && readBytes < MAX_READ_BYTES) {
+      compareBytes(unreadTasks.removeFirst());
+    }
+    while (!isComparingRecords && !tasks.isEmpty() && tasks.getFirst().isRead) {
+      Task task = tasks.getFirst();
+      Replica leader = findLeaderOfOpenRequest(task);
+      if (leader == null) {
+        finishFirstTask(RecordComparison.UNREADABLE);
+      } else if (task.hasEqualBytes) {
+        finishFirstTask(RecordComparison.EQUAL);
+      } else {
+        isComparingRecords = true;
+        readStoredBatch(task, leader.getLog());
+      }
+    }
   }
 
-  private void readStoredBatch() {
-    Task task = tasks.getFirst();
-    PartitionAppend append = task.comparison().append;
-    Replica leader = findUnchangedLeader(append);
-    if (leader == null || append.request.isFinished()) {
-      finishTask(RecordComparison.UNREADABLE);
+  /** Reads the stored batch only if it is committed and no larger than the retry. */
+  private void compareBytes(Task task) {
+    Replica leader = findLeaderOfOpenRequest(task);
+    int sizeBytes = task.batch.limit();
+    if (leader == null
+        || sizeBytes > MAX_READ_BYTES
+        || task.stored.baseOffset() < leader.getLog().getStartOffset()
+        || task.stored.endOffset() > leader.getLog().getHighWatermark()) {
+      task.isRead = true;
       return;
     }
-    ReadableLog log = leader.getLog();
-    long fromOffset = Math.max(task.stored().baseOffset(), log.getStartOffset());
-    long toOffset = task.stored().endOffset();
+    readBytes += sizeBytes + READ_OVERHEAD_BYTES;
+    leader
+        .getLog()
+        .readShared(
+            task.stored.baseOffset(),
+            task.stored.endOffset(),
+            sizeBytes,
+            slice -> {
+              readBytes -= sizeBytes + READ_OVERHEAD_BYTES;
+              task.isRead = true;
+              task.hasEqualBytes =
+                  slice != null && hasEqualBytes(Unpooled.wrappedBuffer(task.batch), slice);
+              advanceTasks();
+            });
+  }
+
+  /** Releases {@code slice}. */
+  private static boolean hasEqualBytes(ByteBuf batch, LogSlice slice) {
+    if (!slice.hasRecords() || slice.getSizeBytes() != batch.readableBytes()) {
+      slice.release();
+      return false;
+    }
+    return RecordComparison.haveEqualPayloads(batch, copyAndRelease(slice));
+  }
+
+  private @Nullable Replica findLeaderOfOpenRequest(Task task) {
+    PartitionAppend append = task.comparison.append;
+    return append.request.isFinished() ? null : findUnchangedLeader(append);
+  }
+
+  private void readStoredBatch(Task task, ReadableLog log) {
+    long fromOffset = Math.max(task.stored.baseOffset(), log.getStartOffset());
+    long toOffset = task.stored.endOffset();
     if (fromOffset >= toOffset) {
-      finishTask(RecordComparison.REMOVED);
+      finishRecordComparison(RecordComparison.REMOVED);
       return;
     }
     LogSlice slice = log.readFromMemory(fromOffset, toOffset, 1);
@@ -161,13 +238,14 @@ final class RetryComparisons {
 
   private void compareWithSlice(@Nullable LogSlice slice) {
     if (slice == null || !slice.hasRecords()) {
-      finishTask(slice == null ? RecordComparison.UNREADABLE : RecordComparison.REMOVED);
+      finishRecordComparison(
+          slice == null ? RecordComparison.UNREADABLE : RecordComparison.REMOVED);
       return;
     }
     ByteBuf stored = copyAndRelease(slice);
     Task task = tasks.getFirst();
-    boolean isValidated = task.comparison().append.getNewBatchError() == Errors.NONE;
-    validators.compareRecords(task.batch(), isValidated, stored, this::finishTask);
+    boolean isValidated = task.comparison.append.getNewBatchError() == Errors.NONE;
+    validators.compareRecords(task.batch, isValidated, stored, this::finishRecordComparison);
   }
 
   private static ByteBuf copyAndRelease(LogSlice slice) {
@@ -177,18 +255,26 @@ final class RetryComparisons {
     return copy;
   }
 
-  private void finishTask(RecordComparison result) {
+  private void finishRecordComparison(RecordComparison result) {
+    finishFirstTask(result);
+    services
+        .loop()
+        .execute(
+            () -> {
+              isComparingRecords = false;
+              advanceTasks();
+            });
+  }
+
+  private void finishFirstTask(RecordComparison result) {
     Task task = tasks.removeFirst();
-    limit.addBytes(-(task.batch().limit() + OVERHEAD_BYTES));
-    if (!tasks.isEmpty()) {
-      scheduleFirstTask();
-    }
-    task.comparison().append.request.context.runContained(() -> resumeAppend(task, result));
+    limit.addBytes(-(task.batch.limit() + OVERHEAD_BYTES));
+    task.comparison.append.request.context.runContained(() -> resumeAppend(task, result));
   }
 
   /** The leader checks the sequence again, because it may have appended other batches meanwhile. */
   private void resumeAppend(Task task, RecordComparison result) {
-    Comparison comparison = task.comparison();
+    Comparison comparison = task.comparison;
     PartitionAppend append = comparison.append;
     Replica leader = findUnchangedLeader(append);
     if (leader == null) {
@@ -197,13 +283,13 @@ final class RetryComparisons {
       append.refuseBatch(Errors.REQUEST_TIMED_OUT, null);
     } else if (result == RecordComparison.EQUAL
         || (result != RecordComparison.DIFFERENT && task.hasStoredTimestamp())) {
-      comparison.equalBatchOffset = task.stored().baseOffset();
-      append.submitToLeader(leader, task.batch());
+      comparison.equalBatchOffset = task.stored.baseOffset();
+      append.submitToLeader(leader, task.batch);
     } else if (result == RecordComparison.UNREADABLE) {
       append.refuseBatch(
           Errors.KAFKA_STORAGE_ERROR,
           "the batch at offset %d, which also has baseSequence=%d, is unreadable"
-              .formatted(task.stored().baseOffset(), append.baseSequence));
+              .formatted(task.stored.baseOffset(), append.baseSequence));
     } else if (result == RecordComparison.REMOVED
         || !comparison.isFromKafkaJs
         || append.isTransactional) {
@@ -216,8 +302,8 @@ final class RetryComparisons {
           "baseSequence=%d is reused, and another batch of the request has failed"
               .formatted(append.baseSequence));
     } else {
-      comparison.differentBatchOffsets.add(task.stored().baseOffset());
-      append.submitToLeader(leader, task.batch());
+      comparison.differentBatchOffsets.add(task.stored.baseOffset());
+      append.submitToLeader(leader, task.batch);
     }
   }
 

@@ -104,6 +104,31 @@ class SequenceReuseTest {
     assertThat(produceBatch(1, "d=1")).isEqualTo(3);
   }
 
+  /** On a busy machine, each read of a stored batch waits for several cores. */
+  @Test
+  void recognizesManyRetriesOnDiskWithinRequestTimeout() {
+    batchLeaderEpoch = -1;
+    var batches = new MemoryRecords[600];
+    Arrays.setAll(
+        batches,
+        index ->
+            MemoryRecords.withIdempotentRecords(
+                compression, producerId, (short) 0, 0, new SimpleRecord(1, new byte[index])));
+    createWideTopic(batches.length);
+    assertStoresAllAtOffsetZero(batches);
+    topicName = scenario.partition.topic();
+    // The broker's partitions share one cache, so these batches displace the earlier ones.
+    do {
+      waitForOffset(
+          startProduce(
+              MemoryRecords.withRecords(compression, new SimpleRecord(1, new byte[200_000]))));
+    } while (scenario.getLog(1).readFromMemory(0, 1, 1) != null);
+    topicName = "wide";
+    scenario.getMachine(1).setThreadStalls(1, Duration.ofMillis(10));
+
+    assertStoresAllAtOffsetZero(batches);
+  }
+
   @Test
   void storesRecordThatDiffersOnlyInAHeader() {
     for (byte index = 0; index < 2; index++) {
@@ -270,20 +295,8 @@ class SequenceReuseTest {
     scenario.waitUntilConverged();
     scenario.electLeaders(4, ElectionType.PREFERRED);
     assertThat(scenario.waitForLeader()).isEqualTo(1);
-    topicName = "wide";
-    var topic =
-        new CreatableTopic()
-            .setName(topicName)
-            .setNumPartitions(-1)
-            .setReplicationFactor((short) -1);
     var batches = new MemoryRecords[40];
     for (int index = 0; index < batches.length; index++) {
-      topic
-          .assignments()
-          .add(
-              new CreatableReplicaAssignment()
-                  .setPartitionIndex(index)
-                  .setBrokerIds(List.of(1, 2, 3)));
       byte[] value = new byte[100_000];
       new Random(index).nextBytes(value);
       batches[index] =
@@ -294,14 +307,10 @@ class SequenceReuseTest {
               0,
               new SimpleRecord(1, value));
     }
-    scenario.cluster.createTopic(topic);
-    scenario.runForMillis(1000);
+    createWideTopic(batches.length);
 
     for (int attempt = 0; attempt < 3; attempt++) {
-      assertThat(startProduce(batches).waitForResult().getResult().responses())
-          .flatMap(ProduceResponseData.TopicProduceResponse::partitionResponses)
-          .hasSize(batches.length)
-          .allMatch(result -> result.errorCode() == Errors.NONE.code() && result.baseOffset() == 0);
+      assertStoresAllAtOffsetZero(batches);
     }
   }
 
@@ -459,6 +468,33 @@ class SequenceReuseTest {
                     1, request, 1, IncrementalAlterConfigsResponseData.class, callback));
     assertThat(response.getResult().responses().getFirst().errorCode()).isZero();
     scenario.runForMillis(100);
+  }
+
+  /** Broker 1 is the preferred leader of each partition. */
+  private void createWideTopic(int partitionCount) {
+    topicName = "wide";
+    var topic =
+        new CreatableTopic()
+            .setName(topicName)
+            .setNumPartitions(-1)
+            .setReplicationFactor((short) -1);
+    for (int index = 0; index < partitionCount; index++) {
+      topic
+          .assignments()
+          .add(
+              new CreatableReplicaAssignment()
+                  .setPartitionIndex(index)
+                  .setBrokerIds(List.of(1, 2, 3)));
+    }
+    scenario.cluster.createTopic(topic);
+    scenario.runForMillis(1000);
+  }
+
+  private void assertStoresAllAtOffsetZero(MemoryRecords[] batches) {
+    assertThat(startProduce(batches).waitForResult().getResult().responses())
+        .flatMap(ProduceResponseData.TopicProduceResponse::partitionResponses)
+        .hasSize(batches.length)
+        .allMatch(result -> result.errorCode() == Errors.NONE.code() && result.baseOffset() == 0);
   }
 
   /** Returns the acknowledged offset. */
