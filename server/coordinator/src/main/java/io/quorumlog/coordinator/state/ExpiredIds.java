@@ -18,6 +18,9 @@ public final class ExpiredIds {
   /** In order of expiration. */
   private final SequencedMap<UUID, Tombstone> tombstonesByIdHash = new LinkedHashMap<>();
 
+  /** The number of tombstones with {@link Tombstone#wasReused}. */
+  private int reusedCount;
+
   /**
    * Has the components of a {@link StoredTransaction} that identify its instance.
    *
@@ -51,19 +54,20 @@ public final class ExpiredIds {
   }
 
   void putTombstone(Tombstone tombstone) {
-    tombstonesByIdHash.putLast(tombstone.idHash(), tombstone);
+    Tombstone replaced = tombstonesByIdHash.putLast(tombstone.idHash(), tombstone);
+    reusedCount += tombstone.wasReused() ? 1 : 0;
+    reusedCount -= replaced != null && replaced.wasReused() ? 1 : 0;
     if (tombstonesByIdHash.size() > MAX_TOMBSTONE_COUNT) {
       // Each kind has half of the capacity for itself. So applications that use a new id for each
       // transaction do not displace idle producers, and a new tombstone is never removed.
-      boolean removesReused =
-          tombstonesByIdHash.values().stream().filter(Tombstone::wasReused).count()
-              > MAX_TOMBSTONE_COUNT / 2;
+      boolean removesReused = reusedCount > MAX_TOMBSTONE_COUNT / 2;
       tombstonesByIdHash.remove(
           tombstonesByIdHash.values().stream()
               .filter(other -> other.wasReused() == removesReused)
               .findFirst()
               .orElseThrow()
               .idHash());
+      reusedCount -= removesReused ? 1 : 0;
     }
   }
 
