@@ -29,3 +29,14 @@ although each fix had passed its own test, its script and the seeds. Most regres
 - `cluster start` revives a decommissioned broker without its cordon, and `decommission` waits for ever for a move to a broker that is down.
 - A broker checks its `node.id` only against the configured voters.
 - Seen once: a Connect sink lacked 103 lines after a full restart, while its group was still rebalancing. The run ended too early to tell.
+
+## The speed work and the later fixes
+
+Five more model-run testers read those changes and ran them. They found no fault in the grouped ISR proposals, the shared registrations or the copy in blocks, but only read the ticks, the rule for starved brokers and the balancer, and checked no time bound.
+In transactions and copied disks they found one old loss and four regressions, which have their files in [bugs/](bugs). The repairs for copied disks had no tester.
+
+- **Weaker tests.** `SlowControllerTest` no longer covers the proposals of level 8. `RecoverCommandTest` no longer covers two copied rollbacks. The producer that restamps retries tolerates a false sequence error.
+- **Not modelled:** the marker's record of a reused epoch, and the epoch increment of a checked commit.
+- Counting all tombstones for each expired id blocked the event loop for over a second when 77,800 ids expired at once. A counter replaced that, without a test or a new measurement.
+- A Java 3.9.1 `classic` group of members that live under 10 s twice made no progress for 90 s or more, apparently through chained session timeouts. An earlier build stalled for 46 s. Kafka was not compared.
+- Leads: a standby's old report of a closed connection may count for a later suspicion. Retries that were encoded again are still compared one by one.

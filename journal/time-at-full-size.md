@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[The runs of 0.9.0](rack-at-full-size.md) follow these.
+
 ## Questions
 
 [The last full-size run](separate-machines.md#full) failed, and could not say whether its machines computed or waited. One machine cannot answer these, because it has no network, one disk, and no slow machines among many.

@@ -33,7 +33,9 @@ In [a second run](../time-at-full-size.md#the-rack-again-without-queued-copies),
 **Result** on one shared machine, one run: all ISRs were full 79 s after the restart, with no timeout and 11.8 s of the controller's CPU time. Every configuration change succeeded, in at most 6.5 s.
 With 0.8.0, over 100,000 replicas were still out of sync after 150 s, and 10 of 11 changes timed out. The run on 1,000 brokers was not repeated.
 
-**Left.** The work was finite, but per partition, until [proposals were grouped](../grouped-isr-proposals.md). Commits are not handled before input, and the balancer plans while it cannot act. A broker that reaches the controller through a standby learns no backlog.
+[Grouped proposals](../grouped-isr-proposals.md) and [a shorter path](../deciding-a-rack.md) followed, and [1,000 brokers](../rack-at-full-size.md#1000-brokers) no longer overloaded the controller.
+
+**Left by the second fix.** The work was finite, but per partition, until [proposals were grouped](../grouped-isr-proposals.md). Commits are not handled before input, and the balancer plans while it cannot act. A broker that reaches the controller through a standby learns no backlog.
 
 **Cost.** A broker with more than 4,096 proposals needs several round trips for them.
 
