@@ -142,7 +142,7 @@ final class BrokerFixture {
                     new ProducerIdHandler(
                         new ProducerIds(services),
                         (_, context) -> context.closeConnection("this broker has no coordinator")),
-                    (_, _, callback) ->
+                    (_, _, _, _, callback) ->
                         loop.execute(
                             () ->
                                 callback.accept(

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator;
 
+import io.quorumlog.coordinator.transaction.RecentAborts;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.coordinator.api.BatchRunner;
@@ -107,7 +108,8 @@ public final class GroupCoordinator {
             metadata,
             settings.get(NodeSettings.NODE_ID),
             this::handleCall);
-    verifier = new PartitionVerifier(loop, calls);
+    var aborts = new RecentAborts(loop);
+    verifier = new PartitionVerifier(loop, calls, aborts);
     var environment =
         new CoordinatorEnvironment(
             runtime,
@@ -123,6 +125,7 @@ public final class GroupCoordinator {
                 metadata,
                 memory,
                 calls,
+                aborts,
                 producerIds,
                 settings.get(CoordinatorSettings.TRANSACTIONAL_ID_EXPIRATION)),
             CoordinatorSettings.readGroupLimits(settings),
@@ -131,7 +134,7 @@ public final class GroupCoordinator {
             settings.get(CoordinatorSettings.RETENTION_CHECK_INTERVAL));
     router = new GroupRouter(environment, replicas, settings.get(NodeSettings.NODE_ID));
     callHandler =
-        new LocalCallHandler(router, replicas, new ParticipantChecks(router, replicas, metadata));
+        new LocalCallHandler(router, replicas, new ParticipantChecks(router, replicas, metadata), aborts);
     orphans =
         new OrphanedTransactions(
             environment.transactions(),

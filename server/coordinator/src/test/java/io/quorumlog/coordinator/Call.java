@@ -1,5 +1,8 @@
 package io.quorumlog.coordinator;
 
+import io.quorumlog.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -17,7 +20,12 @@ import org.apache.kafka.common.protocol.MessageUtil;
  * One request in progress. Its response passes through the wire encoding of the request's version.
  */
 final class Call<R extends ApiMessage> implements RequestContext {
+  static final int PROBE_MILLIS = 40;
+
   private final Simulator simulator;
+  private final EventLoop loop;
+  private final long startNanos;
+  private final Map<Long, Long> confirmedNanosByConnection;
   private final short version;
   private final R response;
   private final long connectionOpenNanos;
@@ -30,7 +38,13 @@ final class Call<R extends ApiMessage> implements RequestContext {
   /** Whether completing the request throws, as a defect of its handler would. */
   boolean failsAtCompletion;
 
-  Call(Simulator simulator, int version, R emptyResponse, long connectionOpenNanos) {
+  /** Whether the client has closed the connection, and that end has not arrived. */
+  boolean isAbandoned;
+
+  Call(Simulator simulator, EventLoop loop, int version, R emptyResponse, long connectionOpenNanos, Map<Long, Long> confirmedNanosByConnection) {
+    this.loop = loop;
+    startNanos = loop.getNanos();
+    this.confirmedNanosByConnection = confirmedNanosByConnection;
     this.connectionOpenNanos = connectionOpenNanos;
     this.simulator = simulator;
     this.version = (short) version;
@@ -89,6 +103,30 @@ final class Call<R extends ApiMessage> implements RequestContext {
   @Override
   public long getConnectionOpenNanos() {
     return connectionOpenNanos;
+  }
+
+  @Override
+  public long getConnectionLiveNanos() {
+    return confirmedNanosByConnection.getOrDefault(connectionOpenNanos, connectionOpenNanos);
+  }
+
+  @Override
+  public boolean isConnectionConfirmed() {
+    return confirmedNanosByConnection.getOrDefault(connectionOpenNanos, -1L) >= startNanos;
+  }
+
+  @Override
+  public void confirmConnection(Consumer<Boolean> callback) {
+    long sendNanos = loop.getNanos();
+    loop.schedule(
+        TimeUnit.MILLISECONDS.toNanos(PROBE_MILLIS),
+        () -> {
+          boolean isConfirmed = isConnected() && !isAbandoned;
+          if (isConfirmed) {
+            confirmedNanosByConnection.put(connectionOpenNanos, sendNanos);
+          }
+          callback.accept(isConfirmed);
+        });
   }
 
   @Override

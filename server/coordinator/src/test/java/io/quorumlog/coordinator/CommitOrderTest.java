@@ -1,5 +1,7 @@
 package io.quorumlog.coordinator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
@@ -9,14 +11,20 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommitOrderTest {
   private final CoordinatorFixture fixture = new CoordinatorFixture();
   private final GroupClient client = new GroupClient(fixture, "group");
 
-  @Test
-  void refusesMemberCommitThatWasOvertakenOnANewerConnection() {
+  @BeforeEach
+  void useJavaClient() {
+    fixture.clientSoftwareName = "apache-kafka-java";
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"apache-kafka-java", ""})
+  void refusesMemberCommitThatWasOvertakenOnANewerConnection(String softwareName) {
+    fixture.clientSoftwareName = softwareName;
     GroupClient.rebalanceGroup(client);
     long oldConnection = openConnection();
     assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
@@ -86,7 +94,7 @@ class CommitOrderTest {
               commitOffset(othersConnectFirst ? earlyConnections[index] : openConnection(), 0, 25))
           .isTrue();
     }
-    fixture.clientSoftwareName = "";
+    useJavaClient();
     fixture.clientId = "client";
 
     assertThat(commitOffset(oldConnection, 0, 30)).isFalse();
@@ -169,7 +177,6 @@ class CommitOrderTest {
 
   /** kafka-go takes any idle connection for each request, and repeats none. */
   @Test
-  @ExpectedToFail("a commit on an older connection may have been overtaken")
   void acceptsCommitsOfClientWithConnectionPool() {
     fixture.clientSoftwareName = "";
     long[] connections = {openConnection(), openConnection()};
@@ -178,6 +185,59 @@ class CommitOrderTest {
     }
 
     assertThat(client.readOffset(0)).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 0, false", "'', 1, false", "'', 0, true", "librdkafka, 0, false", "librdkafka, 1, false"})
+  void dropsOvertakenCommitWhoseConnectionEndIsDelayed(
+      String softwareName, int abandonedIndex, boolean changesCoordinator) {
+    fixture.clientSoftwareName = softwareName;
+    long[] connections = {openConnection(), openConnection()};
+    assertThat(commitOffset(connections[1 - abandonedIndex], 0, 20)).isTrue();
+    if (changesCoordinator) {
+      fixture.failOver();
+    }
+
+    fixture.connectionOpenNanos = connections[abandonedIndex];
+    client.startCommit(0, 10, "").isAbandoned = true;
+    fixture.runForMillis(1000);
+
+    assertThat(client.readOffset(0)).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 30", "true, 10"})
+  void confirmedCommitPrecedesCommitThatArrivesDuringItsProbe(
+      boolean isLaterCommitRefused, long expectedOffset) {
+    fixture.clientSoftwareName = "";
+    long oldConnection = openConnection();
+    long newConnection = openConnection();
+    assertThat(commitOffset(newConnection, 0, 20)).isTrue();
+    fixture.connectionOpenNanos = oldConnection;
+    var delayed = client.startCommit(0, 10, "");
+    fixture.runForMillis(300 + Call.PROBE_MILLIS / 4);
+
+    fixture.partition.belowMinIsr = isLaterCommitRefused;
+    fixture.connectionOpenNanos = newConnection;
+    client.startCommit(0, 30, "");
+    fixture.partition.belowMinIsr = false;
+
+    assertThat(GroupClient.waitForCommit(delayed)).isEqualTo(Errors.NONE);
+    assertThat(client.readOffset(0)).isEqualTo(expectedOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsTimedOutDeletionWhoseConnectionEndIsDelayed(boolean deletesGroup) {
+    long oldConnection = openConnection();
+    assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
+
+    fixture.connectionOpenNanos = oldConnection;
+    Call<?> deletion = deletesGroup ? client.startGroupDeletion() : client.startOffsetDeletion(0);
+    deletion.isAbandoned = true;
+    fixture.runForMillis(1000);
+
+    assertThat(client.readOffset(0)).isEqualTo(20);
   }
 
   @Test

@@ -57,6 +57,7 @@ final class CoordinatorFixture {
   private final UUID offsetsTopicId;
   private final Map<Integer, GroupCoordinator> coordinators = new TreeMap<>();
   private final Map<Integer, FakePartition.FakeReplica> replicas = new TreeMap<>();
+  private final Map<Long, Long> confirmedNanosByConnection = new TreeMap<>();
   private int leaderId = 1;
   private long lastProducerId;
 
@@ -68,6 +69,7 @@ final class CoordinatorFixture {
 
   String clientSoftwareName = "";
   String clientId = "client";
+  boolean isKafkaJs;
 
   /** Applies the metadata that a coordinator learns when it asks the controllers. */
   Runnable metadataCatchUp = () -> {};
@@ -232,10 +234,11 @@ final class CoordinatorFixture {
     Call<R> call =
         new Call<>(
             simulator,
+            loop,
             version,
             emptyResponse,
-            connectionOpenNanos == null ? openConnection() : connectionOpenNanos);
-    call.setClientBehavior(ClientBehavior.identifySoftware(clientSoftwareName, "", ""));
+            connectionOpenNanos == null ? openConnection() : connectionOpenNanos, confirmedNanosByConnection);
+    call.setClientBehavior(isKafkaJs ? ClientBehavior.KAFKAJS : ClientBehavior.identifySoftware(clientSoftwareName, "", ""));
     call.clientId = clientId;
     ApiBinding<?> binding = getBinding(apiKey);
     assertThat((int) call.getApiVersion()).isBetween(binding.minVersion(), binding.maxVersion());

@@ -510,6 +510,29 @@ class TransactionTest {
     assertThat(readStableOffset()).isEqualTo(2);
   }
 
+  /** KafkaJS does not close the connection of a request that has timed out. */
+  @Test
+  void delayedOffsetOfKafkaJsDoesNotReplaceOneThatAnInterimCoordinatorHasStored() {
+    fixture.isKafkaJs = true;
+    long oldConnectionNanos = fixture.openConnection();
+    var delayed = new TransactionClient(fixture, "transfers", usesVersion2);
+    delayed.producer = client.producer;
+    fixture.runForMillis(1);
+    client.commitTransaction(1);
+    fixture.failOver();
+    client.sendOffset(2);
+    fixture.failOver();
+    fixture.failOver();
+
+    fixture.connectionOpenNanos = oldConnectionNanos;
+    delayed.startOffsetCommit(1);
+    fixture.connectionOpenNanos = null;
+    fixture.runForMillis(1000);
+    client.endTransaction(true);
+
+    assertThat(readStableOffset()).isEqualTo(2);
+  }
+
   /** The delays cover every order of the verification, the decision and the marker. */
   @Test
   void offsetsThatRaceWithAnAbortDoNotStayPending() {

@@ -117,9 +117,14 @@ public enum ClientBehavior {
     return this == JAVA;
   }
 
-  /** Whether an administrator's OffsetCommit is repeated after its connection has closed. */
+  /** Whether a non-member's OffsetCommit is known to be repeated on a new connection. */
   public boolean retriesAdminCommit() {
-    return this != LIBRDKAFKA;
+    return this == JAVA;
+  }
+
+  /** Whether EndTxn and TxnOffsetCommit are repeated after their connection has closed. */
+  public boolean retriesTransactionRequests() {
+    return this != KAFKAJS;
   }
 
   /** Whether the producer may be Flink's, which cannot write a pre-committed transaction again. */

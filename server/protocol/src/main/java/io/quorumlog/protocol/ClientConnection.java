@@ -79,6 +79,9 @@ final class ClientConnection implements ConnectionHandler {
 
   private boolean transportClosed;
 
+  /** Null until a request asks for a confirmation. */
+  private @Nullable ConnectionProbe probe;
+
   private @Nullable Timer throttleTimer;
   private long throttleEndNanos;
 
@@ -245,6 +248,7 @@ final class ClientConnection implements ConnectionHandler {
       return;
     }
     transportClosed = true;
+    cancelProbe();
     handlePendingClose();
     memoryAccount.releaseRequest();
     List.copyOf(inFlightRequests).forEach(ClientRequest::handleDisconnect);
@@ -323,6 +327,23 @@ final class ClientConnection implements ConnectionHandler {
 
   long getOpenNanos() {
     return openNanos;
+  }
+
+  long getConfirmedNanos() {
+    return probe == null ? Long.MIN_VALUE : probe.getConfirmedNanos();
+  }
+
+  void confirmConnection(ClientRequest request, Consumer<Boolean> callback) {
+    if (probe == null) {
+      probe = new ConnectionProbe(server.getLoop(), transport, inFlightRequests::peekFirst);
+    }
+    probe.addWait(request, callback);
+  }
+
+  private void cancelProbe() {
+    if (probe != null) {
+      probe.handleDisconnect();
+    }
   }
 
   long getNanos() {
@@ -407,6 +428,9 @@ final class ClientConnection implements ConnectionHandler {
         abortConnection("protocol.closed_by_handler", oldest.closeReason);
       }
     }
+    if (probe != null) {
+      probe.sendProbeIfNeeded();
+    }
     handleBufferChange();
   }
 
@@ -472,6 +496,7 @@ final class ClientConnection implements ConnectionHandler {
       inFlightRequests.clear();
       order.discardFrames();
       coordinatorWait.cancel();
+      cancelProbe();
       cancelBootstrapTimer();
       if (drainTimer != null) {
         drainTimer.cancel();

@@ -125,6 +125,25 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
+  public long getConnectionLiveNanos() {
+    return Math.max(connection.getOpenNanos(), connection.getConfirmedNanos());
+  }
+
+  @Override
+  public boolean isConnectionConfirmed() {
+    return connection.getConfirmedNanos() >= startNanos;
+  }
+
+  @Override
+  public void confirmConnection(Consumer<Boolean> callback) {
+    if (completed || !isConnected() || isConnectionConfirmed()) {
+      callback.accept(isConnected() && isConnectionConfirmed());
+    } else {
+      connection.confirmConnection(this, callback);
+    }
+  }
+
+  @Override
   public ClientSession getSession() {
     return connection.getSession();
   }

@@ -49,6 +49,29 @@ public interface RequestContext {
    */
   long getConnectionOpenNanos();
 
+  /**
+   * Returns the last time at which the client is known to have had this connection open: that of
+   * its last confirmation, or else {@link #getConnectionOpenNanos}.
+   */
+  default long getConnectionLiveNanos() {
+    return getConnectionOpenNanos();
+  }
+
+  /** Returns whether {@link #confirmConnection} has succeeded since this request has started. */
+  default boolean isConnectionConfirmed() {
+    return false;
+  }
+
+  /**
+   * Reports whether the client had the connection open after this request had started, which a
+   * round trip to its kernel proves. A client closes the connection of a request that has timed
+   * out, but that end can be delayed like the request. Through a proxy that terminates TCP, the
+   * round trip reaches only the proxy.
+   */
+  default void confirmConnection(Consumer<Boolean> callback) {
+    callback.accept(isConnected());
+  }
+
   ClientSession getSession();
 
   default ClientBehavior getClientBehavior() {

@@ -203,8 +203,10 @@ public interface Replica {
     /**
      * Asks the coordinator about a batch that would open a transaction. {@code callback} runs in a
      * later task, with the batch's error or else the number of the marker that will end it.
+     *
+     * @param takeoverNanos when this leadership began
      */
-    default void verifyTransaction(ObjIntConsumer<Errors> callback) {
+    default void verifyTransaction(long takeoverNanos, ObjIntConsumer<Errors> callback) {
       throw new InvariantViolationException("a transactional batch has no verifier");
     }
 

@@ -435,7 +435,7 @@ class TransactionAdmissionTest {
                       }
 
                       @Override
-                      public void verifyTransaction(ObjIntConsumer<Errors> callback) {
+                      public void verifyTransaction(long takeoverNanos, ObjIntConsumer<Errors> callback) {
                         verifications.add(callback);
                       }
                     }));

@@ -134,6 +134,16 @@ public interface Connection {
     return false;
   }
 
+  /**
+   * Sends the first byte of the next frame's length, and calls {@code onAcknowledged} in a later
+   * task once the peer's kernel has acknowledged it. A socket that its process has closed answers
+   * with a reset instead, even if its own end of the stream is still delayed. Requires a writable
+   * connection of a client. A next frame of 16 MiB or more closes the connection.
+   */
+  default void probePeer(Runnable onAcknowledged) {
+    throw new UnsupportedOperationException("this connection cannot probe its peer");
+  }
+
   /** Returns the peer's host address. */
   String getRemoteHost();
 

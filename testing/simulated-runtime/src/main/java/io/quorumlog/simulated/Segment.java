@@ -17,5 +17,10 @@ sealed interface Segment {
   /** A frame that follows a placeholder for its length prefix. */
   record Frame(byte[] bytes) implements Segment {}
 
+  /** A byte that the receiving kernel answers with a {@link ProbeAck}, if its socket is open. */
+  record Probe(Runnable onAcknowledged) implements Segment {}
+
+  record ProbeAck(Runnable onAcknowledged) implements Segment {}
+
   record Close(ConnectionHandler.CloseReason reason) implements Segment {}
 }

@@ -166,6 +166,11 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public void probePeer(Runnable onAcknowledged) {
+    sendSegment(new Segment.Probe(onAcknowledged));
+  }
+
+  @Override
   public String getRemoteHost() {
     return remoteHost;
   }
@@ -205,6 +210,8 @@ final class SimulatedConnection implements Connection {
     if (!open) {
       // After a reboot, the kernel answers the segments of a forgotten connection with a reset.
       sendClose(CloseReason.CLOSED_BY_PEER);
+    } else if (segment instanceof Segment.Probe(Runnable onAcknowledged)) {
+      sendSegment(new Segment.ProbeAck(onAcknowledged));
     } else if (!(segment instanceof Segment.Connect request) || bindListener(request)) {
       received.add(segment);
       queueInput();
@@ -297,6 +304,8 @@ final class SimulatedConnection implements Connection {
         }
         case Segment.Accept _ -> getHandler().handleConnect();
         case Segment.Frame(byte[] bytes) -> handleFrame(bytes);
+        case Segment.Probe _ -> throw new IllegalStateException("a probe has passed the kernel");
+        case Segment.ProbeAck(Runnable onAcknowledged) -> onAcknowledged.run();
         case Segment.Close(CloseReason reason) -> closeAndNotify(reason);
       }
     }

@@ -195,7 +195,7 @@ final class PartitionAppend implements Replica.AppendCallback {
   }
 
   @Override
-  public void verifyTransaction(ObjIntConsumer<Errors> callback) {
+  public void verifyTransaction(long takeoverNanos, ObjIntConsumer<Errors> callback) {
     var claim =
         new TransactionVerifier.Claim(
             Objects.requireNonNull(request.transactionalId),
@@ -205,11 +205,12 @@ final class PartitionAppend implements Replica.AppendCallback {
     request.transactionVerifier.verifyPartition(
         claim,
         new PartitionId(Objects.requireNonNull(topicId), partitionIndex),
+        request.context,
+        takeoverNanos,
         verification ->
             callback.accept(
                 // Producers do not retry the coordinators' errors in a Produce response.
                 verification.error() == Errors.COORDINATOR_NOT_AVAILABLE
-                        || claim.mayBeOfAbortedTransaction(request.context)
                     ? Errors.NOT_ENOUGH_REPLICAS
                     : verification.error(),
                 verification.transactionNumber()));

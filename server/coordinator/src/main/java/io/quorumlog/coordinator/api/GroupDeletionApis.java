@@ -44,11 +44,6 @@ public final class GroupDeletionApis {
   private final MetadataView metadata;
   private final OlderConnections olderConnections;
 
-  /** Lets an administrator who deletes idle groups one by one wait only for the first. */
-  private @Nullable LiveConnection lastLiveConnection;
-
-  private record LiveConnection(long openNanos, long liveNanos) {}
-
   public GroupDeletionApis(
       GroupRouter router,
       BatchRunner batches,
@@ -68,7 +63,6 @@ public final class GroupDeletionApis {
           deleteGroup(
               groupId,
               context,
-              /* hasWaited= */ false,
               error ->
                   callback.accept(
                       new DeletableGroupResult().setGroupId(groupId).setErrorCode(error.code())));
@@ -94,7 +88,7 @@ public final class GroupDeletionApis {
             countEntries(request),
             () -> collectPartitions(request, image),
             partitions ->
-                writeDeletion(request, context, image, partitions, /* hasWaited= */ false));
+                writeDeletion(request, context, image, partitions));
   }
 
   private static long countEntries(OffsetDeleteRequestData request) {
@@ -120,8 +114,7 @@ public final class GroupDeletionApis {
       OffsetDeleteRequestData request,
       RequestContext context,
       ClusterImage image,
-      PartitionSet requestedPartitions,
-      boolean hasWaited) {
+      PartitionSet requestedPartitions) {
     String groupId = request.groupId();
     Consumer<Errors> sendError =
         error -> context.sendResponse(new OffsetDeleteResponseData().setErrorCode(error.code()));
@@ -135,10 +128,10 @@ public final class GroupDeletionApis {
       reportConfirmedRefusal(shard, Errors.NON_EMPTY_GROUP, sendError);
       return;
     }
-    if (!hasWaited && mayBeOvertaken(shard, groupId, context)) {
-      repeatIfConnected(
+    if (mayBeOvertaken(shard, groupId, context)) {
+      olderConnections.repeatIfConnected(
           context,
-          () -> writeDeletion(request, context, image, requestedPartitions, /* hasWaited= */ true));
+          () -> writeDeletion(request, context, image, requestedPartitions));
       return;
     }
     Access access = context.getAccess();
@@ -219,7 +212,7 @@ public final class GroupDeletionApis {
   }
 
   private void deleteGroup(
-      String groupId, RequestContext context, boolean hasWaited, Consumer<Errors> callback) {
+      String groupId, RequestContext context, Consumer<Errors> callback) {
     if (!context.getAccess().isAllowedOnGroup(AclOperation.DELETE, groupId)) {
       callback.accept(Errors.GROUP_AUTHORIZATION_FAILED);
       return;
@@ -231,9 +224,9 @@ public final class GroupDeletionApis {
     Group group = shard.getGroup(groupId);
     if (group != null && group.hasMembers()) {
       reportConfirmedRefusal(shard, Errors.NON_EMPTY_GROUP, callback);
-    } else if (!hasWaited && mayBeOvertaken(shard, groupId, context)) {
-      repeatIfConnected(
-          context, () -> deleteGroup(groupId, context, /* hasWaited= */ true, callback));
+    } else if (mayBeOvertaken(shard, groupId, context)) {
+      olderConnections.repeatIfConnected(
+          context, () -> deleteGroup(groupId, context, callback));
     } else {
       shard.writeRecord(
           new GroupRecord.DeleteGroup(groupId),
@@ -244,24 +237,10 @@ public final class GroupDeletionApis {
     }
   }
 
-  private boolean mayBeOvertaken(CoordinatorShard shard, String groupId, RequestContext context) {
-    long openNanos = context.getConnectionOpenNanos();
-    return shard
-        .getCommitOrder()
-        .mayHaveCommitSince(
-            groupId,
-            lastLiveConnection != null && lastLiveConnection.openNanos() == openNanos
-                ? lastLiveConnection.liveNanos()
-                : openNanos);
-  }
-
-  private void repeatIfConnected(RequestContext context, Runnable repetition) {
-    olderConnections.repeatIfConnected(
-        context,
-        liveNanos -> {
-          lastLiveConnection = new LiveConnection(context.getConnectionOpenNanos(), liveNanos);
-          repetition.run();
-        });
+  private static boolean mayBeOvertaken(
+      CoordinatorShard shard, String groupId, RequestContext context) {
+    return !context.isConnectionConfirmed()
+        && shard.getCommitOrder().mayHaveCommitSince(groupId, context.getConnectionLiveNanos());
   }
 
   /** Returns null after it has arranged for {@code errorCallback} to receive the reason. */

@@ -42,8 +42,10 @@ public final class OffsetCommitApi {
   private final MetadataBarrier metadataBarrier;
   private final int maxMetadataBytes;
 
-  /** The commits that wait for the end of their connection, by its open time. */
-  private final Map<Long, List<Runnable>> delayedCommits = new HashMap<>();
+  private final OlderConnections olderConnections;
+
+  /** The commits that wait for the confirmation of their connection, by its open time. */
+  private final Map<Long, List<Commit>> delayedCommits = new HashMap<>();
 
   /** A request whose partitions have been validated. */
   private record Commit(
@@ -64,6 +66,7 @@ public final class OffsetCommitApi {
     this.environment = environment;
     this.maxMetadataBytes = maxMetadataBytes;
     metadata = environment.metadata();
+    olderConnections = new OlderConnections(environment.loop());
   }
 
   public void commitOffsets(OffsetCommitRequestData request, RequestContext context) {
@@ -91,19 +94,17 @@ public final class OffsetCommitApi {
   }
 
   private void submitCommit(Commit commit) {
-    OffsetCommitRequestData request = commit.request();
     RequestContext context = commit.context();
     context.allowPipelining();
-    List<Runnable> predecessors = delayedCommits.get(context.getConnectionOpenNanos());
+    List<Commit> predecessors = delayedCommits.get(context.getConnectionOpenNanos());
     if (predecessors == null) {
-      writeCommit(commit, false);
+      writeCommit(commit);
     } else {
-      predecessors.add(
-          () -> context.runContained(() -> writeCommit(commit, request.memberId().isEmpty())));
+      predecessors.add(commit);
     }
   }
 
-  private void writeCommit(Commit commit, boolean isConnectionLive) {
+  private void writeCommit(Commit commit) {
     OffsetCommitRequestData request = commit.request();
     RequestContext context = commit.context();
     List<TopicOffsets> topics = commit.record().topics();
@@ -127,16 +128,21 @@ public final class OffsetCommitApi {
             context.getClientHost(),
             context.getConnectionOpenNanos());
     Conflict conflict = shard.getCommitOrder().findConflict(commit.record(), source);
-    if (conflict != Conflict.NONE && !isConnectionLive) {
-      handleConflict(commit, conflict);
-      return;
+    GroupRecord.CommitOffsets record = commit.record();
+    if (conflict != Conflict.NONE) {
+      if (!request.memberId().isEmpty() || !context.isConnectionConfirmed()) {
+        handleConflict(commit, conflict);
+        return;
+      }
+      record =
+          shard.getCommitOrder().removeReplacedRows(record, source, context.getConnectionLiveNanos());
     }
     boolean verifiesTopics =
         !TopicReferences.usesTopicIds(context.getApiVersion())
             && startsOrLowersOffset(shard, commit.record());
     // The record precedes that of any later generation, whose members therefore read it.
     shard.writeCommit(
-        commit.record(),
+        record,
         request.retentionTimeMs(),
         source,
         context.containFailures(
@@ -184,11 +190,9 @@ public final class OffsetCommitApi {
   }
 
   /**
-   * A commit that may be late is refused by closing its connection, and a live client commits again
-   * on a new one. A non-member that replaces another committer's offset is most likely an
-   * administrator, and librdkafka's administrators share their consumers' default client id and
-   * never retry. These commits are dropped only if the client closes the connection, as one does
-   * that has timed out.
+   * A commit that may be late is refused by closing its connection, if its client is known to
+   * commit again on a new one. Any other waits until its connection is confirmed: an
+   * administrator's, and that of a client with a connection pool.
    */
   private void handleConflict(Commit commit, Conflict conflict) {
     RequestContext context = commit.context();
@@ -202,19 +206,16 @@ public final class OffsetCommitApi {
               .formatted(commit.request().groupId()));
       return;
     }
-    List<Runnable> writes =
-        new ArrayList<>(List.of(() -> context.runContained(() -> writeCommit(commit, true))));
-    delayedCommits.put(context.getConnectionOpenNanos(), writes);
-    environment
-        .loop()
-        .schedule(
-            OlderConnections.CLOSE_WAIT_NANOS,
-            () -> {
-              delayedCommits.remove(context.getConnectionOpenNanos());
-              if (context.isConnected()) {
-                writes.forEach(Runnable::run);
-              }
-            });
+    List<Commit> commits = new ArrayList<>(List.of(commit));
+    delayedCommits.put(context.getConnectionOpenNanos(), commits);
+    olderConnections.confirmConnection(
+        context,
+        isConfirmed -> {
+          delayedCommits.remove(context.getConnectionOpenNanos());
+          if (isConfirmed) {
+            commits.forEach(delayed -> delayed.context().runContained(() -> submitCommit(delayed)));
+          }
+        });
   }
 
   private static Errors validateMember(

@@ -65,11 +65,6 @@ public final class TransactionApis {
   }
 
   public void initProducerId(InitProducerIdRequestData request, RequestContext context) {
-    submitInitRequest(request, context, context.getConnectionOpenNanos());
-  }
-
-  private void submitInitRequest(
-      InitProducerIdRequestData request, RequestContext context, long connectionOpenNanos) {
     Consumer<Result> responder =
         context.containFailures(
             result -> {
@@ -79,7 +74,7 @@ public final class TransactionApis {
                     context.getClientBehavior().retriesInitProducerId(),
                     "%s may have been initialized on a newer connection than that of this InitProducerId request"
                         .formatted(request.transactionalId()),
-                    liveNanos -> submitInitRequest(request, context, liveNanos));
+                    () -> initProducerId(request, context));
                 return;
               }
               context.sendResponse(
@@ -104,7 +99,7 @@ public final class TransactionApis {
                   request.transactionalId(),
                   request.transactionTimeoutMs(),
                   claimed.producerId() < 0 ? null : claimed,
-                  connectionOpenNanos,
+                  context.getConnectionLiveNanos(),
                   responder));
     }
   }
@@ -167,13 +162,17 @@ public final class TransactionApis {
   }
 
   public void endTransaction(EndTxnRequestData request, RequestContext context) {
+    boolean isRetried = context.getClientBehavior().retriesTransactionRequests();
     Consumer<Result> responder =
         context.containFailures(
             result -> {
               if (result.error() == TransactionCoordinator.SUPERSEDED_CONNECTION) {
-                context.closeConnection(
+                olderConnections.dropOrRepeatRequest(
+                    context,
+                    isRetried,
                     "the transaction of %s was begun on a newer connection than its EndTxn request"
-                        .formatted(request.transactionalId()));
+                        .formatted(request.transactionalId()),
+                    () -> endTransaction(request, context));
                 return;
               }
               context.sendResponse(
@@ -193,7 +192,7 @@ public final class TransactionApis {
                 request.committed(),
                 context.getApiVersion() >= FIRST_END_VERSION_WITH_NEW_EPOCH,
                 context.getClientBehavior().mayPrecommitTransactions(),
-                context.getConnectionOpenNanos(),
+                isRetried ? context.getConnectionOpenNanos() : context.getConnectionLiveNanos(),
                 responder));
   }
 

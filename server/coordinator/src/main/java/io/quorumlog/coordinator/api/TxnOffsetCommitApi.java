@@ -113,15 +113,8 @@ public record TxnOffsetCommitApi(
         .verifyGroup(
             claim,
             request.groupId(),
-            context.getConnectionOpenNanos(),
-            context.containFailures(
-                verification -> {
-                  if (claim.mayBeOfAbortedTransaction(context)) {
-                    sendResponse(commit, Errors.COORDINATOR_NOT_AVAILABLE);
-                  } else {
-                    writeCommit(shard, commit, verification);
-                  }
-                }));
+            context,
+            context.containFailures(verification -> writeCommit(shard, commit, verification)));
   }
 
   private void writeCommit(CoordinatorShard shard, Commit commit, Verification verification) {

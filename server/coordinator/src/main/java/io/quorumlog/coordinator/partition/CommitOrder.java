@@ -1,5 +1,8 @@
 package io.quorumlog.coordinator.partition;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
 import io.quorumlog.coordinator.state.CommittedOffset;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.StoredGroup;
@@ -30,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>its committer has used a newer connection for that commit, or for one that others have
  *       replaced;
  *   <li>its connection is older than this leadership, and an earlier leader stored an offset;
- *   <li>it is not a member's, and another committer's commit arrived after its connection was
- *       opened; or
+ *   <li>it is not a member's, and that commit arrived after its connection was opened, since a
+ *       connection pool can follow it with a commit on an older connection; or
  *   <li>it is a member's, and may lower the offset that another committer sent on a newer
  *       connection.
  * </ul>
@@ -44,6 +47,7 @@ public final class CommitOrder {
   private final Function<String, @Nullable StoredGroup> storedGroups;
   private final LongSupplier clock;
   private final long takeoverNanos;
+  private final long formerLeadershipEndNanos;
   private final Map<String, GroupSources> sourcesByGroup = new HashMap<>();
 
   /** The origin of a commit. */
@@ -68,6 +72,7 @@ public final class CommitOrder {
   /** Who made a commit that a commit would replace, although it may be the later one. */
   public enum Conflict {
     NONE,
+    /** Another committer, or a non-member with the same identity on an older connection. */
     OTHER_COMMITTER,
     /** A committer with the same identity, or one under an earlier coordinator. */
     POSSIBLY_SAME_COMMITTER
@@ -78,6 +83,7 @@ public final class CommitOrder {
     final Source source;
     final long arrivalNanos;
     boolean applied;
+    boolean isRefused;
 
     AcceptedCommit(Source source, long arrivalNanos) {
       this.source = source;
@@ -112,7 +118,8 @@ public final class CommitOrder {
    * Must be created when the replica becomes the leader, from which on no other leader stores a
    * commit.
    */
-  CommitOrder(Function<String, @Nullable StoredGroup> storedGroups, LongSupplier clock) {
+  CommitOrder(Function<String, @Nullable StoredGroup> storedGroups, LongSupplier clock, long formerLeadershipEndNanos) {
+    this.formerLeadershipEndNanos = formerLeadershipEndNanos;
     this.storedGroups = storedGroups;
     this.clock = clock;
     takeoverNanos = clock.getAsLong() + 1;
@@ -141,13 +148,47 @@ public final class CommitOrder {
               source.committer.isMember
                   ? isOlder && (!last.applied || lowersOffset(commit.groupId(), topic, rowIndex))
                   : source.connectionOpenNanos < last.arrivalNanos;
-          if (!isSameCommitter && mayBeLate) {
+          if (mayBeLate) {
             conflict = Conflict.OTHER_COMMITTER;
           }
         }
       }
     }
     return conflict;
+  }
+
+  /**
+   * Returns {@code commit} without the partitions that other connections have committed since
+   * {@code liveNanos}, when its client still waited for it. It counts as preceding those commits,
+   * which are committed once the returned record is, even if that is empty.
+   */
+  public GroupRecord.CommitOffsets removeReplacedRows(
+      GroupRecord.CommitOffsets commit, Source source, long liveNanos) {
+    GroupSources sources = sourcesByGroup.get(commit.groupId());
+    List<TopicOffsets> topics = new ArrayList<>();
+    for (TopicOffsets topic : commit.topics()) {
+      var lastCommits = sources == null ? null : sources.commitsByTopic.get(topic.topicId());
+      var replacedIndexes = new IntOpenHashSet();
+      for (int partitionIndex : topic.partitionIndexes()) {
+        AcceptedCommit last = lastCommits == null ? null : lastCommits.get(partitionIndex);
+        if (last != null
+            && last.arrivalNanos >= liveNanos
+            && !last.isRefused
+            && last.source.connectionOpenNanos != source.connectionOpenNanos) {
+          replacedIndexes.add(partitionIndex);
+        }
+      }
+      TopicOffsets remaining = topic.removeRows(replacedIndexes);
+      if (remaining.offsets().length > 0) {
+        topics.add(remaining);
+      }
+    }
+    return new GroupRecord.CommitOffsets(commit.groupId(), topics);
+  }
+
+  /** Returns when another replica last took over from this one, or {@code Long.MIN_VALUE}. */
+  long getFormerLeadershipEndNanos() {
+    return formerLeadershipEndNanos;
   }
 
   /** Returns whether a commit of the group may have arrived at or after {@code sinceNanos}. */
@@ -195,6 +236,15 @@ public final class CommitOrder {
       accepted.applied = error == Errors.NONE;
       finishWrite(commit.groupId(), sources);
     };
+  }
+
+  /** Notes that the log has refused {@code commit}, for which {@link #startCommit} was just called. */
+  void recordRefusal(GroupRecord.CommitOffsets commit) {
+    GroupSources sources = Objects.requireNonNull(sourcesByGroup.get(commit.groupId()));
+    for (TopicOffsets topic : commit.topics()) {
+      var lastCommits = Objects.requireNonNull(sources.commitsByTopic.get(topic.topicId()));
+      Objects.requireNonNull(lastCommits.get(topic.partitionIndexes()[0])).isRefused = true;
+    }
   }
 
   private GroupSources startWrite(String groupId) {

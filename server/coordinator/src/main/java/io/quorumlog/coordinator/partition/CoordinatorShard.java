@@ -88,7 +88,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
     this.commitOrder = commitOrder;
     retention = new OffsetRetention(this, environment);
     transactions = new TransactionCoordinator(this, environment.transactions());
-    transactionalCommits = new TransactionalCommits(this, environment.transactions().calls());
+    transactionalCommits = new TransactionalCommits(this, environment.transactions(), commitOrder.getFormerLeadershipEndNanos());
     writer =
         new OffsetsLogWriter(
             environment.loop(),
@@ -262,7 +262,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
     }
     environment.memory().addUsage(growthBytes);
     Consumer<Errors> orderCallback = commitOrder.startCommit(commit, source);
-    writer.writeRecord(
+    boolean isAppended = writer.writeRecord(
         retentionMillis > 0
             ? new GroupRecord.CommitOffsetsWithRetention(commit, retentionMillis)
             : commit,
@@ -271,6 +271,9 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
           orderCallback.accept(error);
           callback.accept(error);
         });
+    if (!isAppended) {
+      commitOrder.recordRefusal(commit);
+    }
   }
 
   /** Like {@link #writeCommit}, for the offsets of a transaction. */

@@ -38,6 +38,7 @@ final class OffsetsPartition implements Replica.Listener {
   private final PendingLeaves pendingLeaves = new PendingLeaves(this::findStoredGroup);
 
   private int lastLedEpoch;
+  private long formerLeadershipEndNanos = Long.MIN_VALUE;
   private long chargedBytes;
   private long chargedTransactionBytes;
   private int lastReportedEpoch = ReadableLog.NO_EPOCH;
@@ -184,13 +185,16 @@ final class OffsetsPartition implements Replica.Listener {
   private void updateCommitOrder() {
     int leaderEpoch = replica.getLeaderEpoch();
     if (leaderEpoch > lastLedEpoch + (replica.isLeader() ? 1 : 0)) {
+      if (commitOrder != null) {
+        formerLeadershipEndNanos = environment.loop().getNanos();
+      }
       commitOrder = null;
       pendingLeaves.clear();
     }
     if (replica.isLeader()) {
       lastLedEpoch = leaderEpoch;
       if (commitOrder == null) {
-        commitOrder = new CommitOrder(this::findStoredGroup, environment.loop()::getNanos);
+        commitOrder = new CommitOrder(this::findStoredGroup, environment.loop()::getNanos, formerLeadershipEndNanos);
       }
     }
   }

@@ -82,7 +82,7 @@ public record TopicOffsets(
   }
 
   /** Returns this object if it has no row for {@code removedIndexes}. */
-  TopicOffsets removeRows(IntSet removedIndexes) {
+  public TopicOffsets removeRows(IntSet removedIndexes) {
     if (IntStream.of(partitionIndexes).noneMatch(removedIndexes::contains)) {
       return this;
     }

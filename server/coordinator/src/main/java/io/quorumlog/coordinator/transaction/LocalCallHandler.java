@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Serves a call with this broker's coordinators and replicas. */
-public record LocalCallHandler(GroupRouter router, Replicas replicas, ParticipantChecks checks)
+public record LocalCallHandler(GroupRouter router, Replicas replicas, ParticipantChecks checks, RecentAborts aborts)
     implements LeaderCall.Handler {
 
   @Override
@@ -34,6 +34,7 @@ public record LocalCallHandler(GroupRouter router, Replicas replicas, Participan
         }
       }
       case LeaderCall.MarkGroup(String groupId, TransactionMarker marker) -> {
+        recordMarker(marker);
         CoordinatorShard shard = router.findShard(groupId);
         if (shard == null) {
           errorCallback.accept(Errors.NOT_COORDINATOR);
@@ -58,6 +59,7 @@ public record LocalCallHandler(GroupRouter router, Replicas replicas, Participan
               PartitionId partitionId,
               TransactionMarker marker,
               CommittedEpoch committedEpoch) -> {
+        recordMarker(marker);
         Replica replica = replicas.getReplica(partitionId);
         if (replica == null) {
           errorCallback.accept(Errors.NOT_LEADER_OR_FOLLOWER);
@@ -65,6 +67,12 @@ public record LocalCallHandler(GroupRouter router, Replicas replicas, Participan
           replica.appendMarker(marker, committedEpoch, errorCallback);
         }
       }
+    }
+  }
+
+  private void recordMarker(TransactionMarker marker) {
+    if (!marker.isCommit()) {
+      aborts.recordAbort(marker.producerId());
     }
   }
 

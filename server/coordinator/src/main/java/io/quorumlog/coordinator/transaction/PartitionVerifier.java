@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.transaction;
 
+import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.Participants;
 import io.quorumlog.coordinator.state.PartitionSet;
@@ -15,25 +16,27 @@ import java.util.stream.Stream;
 public final class PartitionVerifier implements TransactionVerifier {
   private final EventLoop loop;
   private final LeaderCalls calls;
+  private final RecentAborts aborts;
   private final Map<Claim, Addition> additionsByClaim = new HashMap<>();
 
   private record Addition(
       PartitionSet.Builder partitions, List<Consumer<Verification>> callbacks) {}
 
-  public PartitionVerifier(EventLoop loop, LeaderCalls calls) {
+  public PartitionVerifier(EventLoop loop, LeaderCalls calls, RecentAborts aborts) {
+    this.aborts = aborts;
     this.loop = loop;
     this.calls = calls;
   }
 
   @Override
   public void verifyPartition(
-      Claim claim, PartitionId partitionId, Consumer<Verification> callback) {
+      Claim claim, PartitionId partitionId, RequestContext context, long takeoverNanos, Consumer<Verification> callback) {
     if (!claim.addsParticipant()) {
       // In a shared call, a delayed batch for another partition would fail this one too.
       calls.verifyParticipants(
           claim,
           Participants.ofPartitions(PartitionSet.collectPartitions(Stream.of(partitionId))),
-          callback);
+          result -> aborts.checkRequest(claim, context, takeoverNanos, result, callback));
       return;
     }
     Addition addition = additionsByClaim.computeIfAbsent(claim, this::startAddition);

@@ -18,5 +18,6 @@ public record TransactionEnvironment(
     MetadataView metadata,
     GroupMemory memory,
     LeaderCalls calls,
+    RecentAborts aborts,
     LongSupplier producerIds,
     Duration idExpiration) {}

@@ -15,17 +15,7 @@ public interface TransactionVerifier {
    *     and begins one if necessary, as in {@code transaction.version=2}
    */
   record Claim(
-      String transactionalId, long producerId, short producerEpoch, boolean addsParticipant) {
-
-    /**
-     * Returns whether the verified request of {@code context} must be dropped. A client closes the
-     * connection of a request that has timed out, and may abort. In the original protocol, nothing
-     * else keeps a late batch or offset out of its next transaction.
-     */
-    public boolean mayBeOfAbortedTransaction(RequestContext context) {
-      return !addsParticipant && !context.isConnected();
-    }
-  }
+      String transactionalId, long producerId, short producerEpoch, boolean addsParticipant) {}
 
   /**
    * The coordinator's answer.
@@ -37,6 +27,11 @@ public interface TransactionVerifier {
    */
   record Verification(Errors error, int transactionNumber) {}
 
-  /** Calls {@code callback} in a later task, within a bounded time. */
-  void verifyPartition(Claim claim, PartitionId partitionId, Consumer<Verification> callback);
+  /**
+   * Calls {@code callback} in a later task, within a bounded time.
+   *
+   * @param context that of the batch's request
+   * @param takeoverNanos when this broker became the partition's leader
+   */
+  void verifyPartition(Claim claim, PartitionId partitionId, RequestContext context, long takeoverNanos, Consumer<Verification> callback);
 }

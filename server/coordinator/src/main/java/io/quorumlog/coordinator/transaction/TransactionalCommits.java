@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.transaction;
 
+import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.state.GroupRecord;
@@ -21,7 +22,9 @@ import org.apache.kafka.common.protocol.Errors;
 public final class TransactionalCommits {
   private final CoordinatorShard shard;
   private final LeaderCalls calls;
+  private final RecentAborts aborts;
   private final long openNanos;
+  private final long formerLeadershipEndNanos;
 
   /** For each verification in progress, the markers that have arrived since it began. */
   private final Map<Key, List<List<TransactionMarker>>> markerListsByKey = new HashMap<>();
@@ -31,9 +34,11 @@ public final class TransactionalCommits {
 
   private record Key(String groupId, long producerId) {}
 
-  public TransactionalCommits(CoordinatorShard shard, LeaderCalls calls) {
+  public TransactionalCommits(CoordinatorShard shard, TransactionEnvironment environment, long formerLeadershipEndNanos) {
     this.shard = shard;
-    this.calls = calls;
+    this.formerLeadershipEndNanos = formerLeadershipEndNanos;
+    calls = environment.calls();
+    aborts = environment.aborts();
     openNanos = shard.getLoop().getNanos();
   }
 
@@ -43,13 +48,11 @@ public final class TransactionalCommits {
    * {@link TransactionCoordinator#SUPERSEDED_CONNECTION} means that the request is outdated.
    */
   public void verifyGroup(
-      Claim claim, String groupId, long connectionOpenNanos, Consumer<Verification> callback) {
+      Claim claim, String groupId, RequestContext context, Consumer<Verification> callback) {
     var key = new Key(groupId, claim.producerId());
     List<TransactionMarker> markers = new ArrayList<>(0);
     markerListsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(markers);
-    calls.verifyParticipants(
-        claim,
-        Participants.ofGroup(groupId),
+    Consumer<Verification> resultHandler =
         result -> {
           stopCollecting(key, markers);
           Errors error = result.error();
@@ -60,12 +63,16 @@ public final class TransactionalCommits {
                 .allMatch(
                     marker -> marker.precedes(claim.producerEpoch(), result.transactionNumber()))) {
               error = Errors.COORDINATOR_NOT_AVAILABLE;
-            } else if (!admitConnection(key, claim, connectionOpenNanos)) {
+            } else if (!admitConnection(key, claim, context)) {
               error = TransactionCoordinator.SUPERSEDED_CONNECTION;
             }
           }
           callback.accept(new Verification(error, result.transactionNumber()));
-        });
+        };
+    calls.verifyParticipants(
+        claim,
+        Participants.ofGroup(groupId),
+        result -> aborts.checkRequest(claim, context, openNanos, result, resultHandler));
   }
 
   /** Reports NONE once the marker is applied, so that an OffsetFetch shows its effect. */
@@ -76,13 +83,19 @@ public final class TransactionalCommits {
     shard.writeRecord(new GroupRecord.EndTransaction(groupId, marker), callback);
   }
 
-  private boolean admitConnection(Key key, Claim claim, long connectionOpenNanos) {
+  private boolean admitConnection(Key key, Claim claim, RequestContext context) {
+    long connectionOpenNanos = context.getConnectionOpenNanos();
     StoredGroup group = shard.getStore().getGroup(key.groupId());
     // The offsets that an earlier leader has stored may be from a later transaction with this
-    // epoch.
+    // epoch. KafkaJS looks up the coordinator before each request, so it can have abandoned one only
+    // if this broker has coordinated before.
+    long minOpenNanos =
+        context.getClientBehavior().retriesTransactionRequests()
+            ? openNanos
+            : formerLeadershipEndNanos;
     boolean mayBeOvertaken =
         !claim.addsParticipant()
-            && connectionOpenNanos < openNanos
+            && connectionOpenNanos < minOpenNanos
             && !connectionOpenNanosByKey.containsKey(key)
             && group != null
             && group.hasPendingOffsets(key.producerId());

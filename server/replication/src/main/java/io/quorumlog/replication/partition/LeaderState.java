@@ -66,7 +66,7 @@ public final class LeaderState implements PartitionLeader {
   /** No acknowledgement of an earlier leader lies above it. */
   private long takeoverOffset;
 
-  private final long startNanos;
+  final long startNanos;
 
   /**
    * No deletion that this leader has acknowledged lies above it. Like every synced start offset, it

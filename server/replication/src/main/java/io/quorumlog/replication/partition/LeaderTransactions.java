@@ -319,6 +319,7 @@ final class LeaderTransactions {
     verification.heldBatches = heldBatches;
     verificationsByProducerId.put(producerId, verification);
     callback.verifyTransaction(
+        leader.startNanos,
         (error, transactionNumber) -> {
           verification.transactionNumber = transactionNumber;
           finishVerification(producerId, verification, error);

@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -202,6 +203,15 @@ final class MovableChannel extends ChannelDuplexHandler {
             owner.execute(connection::handleFlush);
           });
     }
+  }
+
+  /** Reports whether the peer has acknowledged all bytes that have been written so far. */
+  void checkAcknowledgement(Consumer<Boolean> callback) {
+    runOnSocketLoop(
+        () -> {
+          boolean isAcknowledged = getUnsentBytes() == 0 && Transport.isAcknowledged(channel);
+          owner.execute(() -> callback.accept(isAcknowledged));
+        });
   }
 
   void close() {

@@ -1,5 +1,7 @@
 package io.quorumlog.runtime.system;
 
+import java.util.concurrent.TimeUnit;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -41,6 +43,9 @@ final class SystemConnection implements Connection {
   /** The same for a frame that must also be assembled or checksummed. */
   private static final int MIN_CHECKED_BULK_FRAME_BYTES = 128 * 1024;
 
+  private static final long MIN_PROBE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_PROBE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
   private static final WriteBufferWaterMark WATERMARK =
       new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
 
@@ -76,6 +81,9 @@ final class SystemConnection implements Connection {
   private boolean delivering;
   private boolean isFrameAnnounced;
   private boolean closedByPeer;
+
+  /** Whether {@link #probePeer} has sent the first byte of the next frame's length. */
+  private boolean isLengthStarted;
 
   /** Also read by the name resolver's thread. */
   private volatile boolean open = true;
@@ -187,6 +195,7 @@ final class SystemConnection implements Connection {
       if (isClient) {
         encoder.accept(buffer.writeInt(0));
         buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex - Integer.BYTES);
+        removeSentLengthByte(buffer, lengthIndex);
       } else {
         FrameChecksum.writeFrame(buffer, encoder);
       }
@@ -227,6 +236,56 @@ final class SystemConnection implements Connection {
     output = null;
     target.write(new CompositeFrame(frame.takeParts(), payloadIndex));
     writable &= target.isWritable();
+  }
+
+  @Override
+  public void probePeer(Runnable onAcknowledged) {
+    if (!isClient || !isWritable()) {
+      throw new IllegalStateException(
+          "a probe with isClient=%b and isWritable=%b".formatted(isClient, isWritable()));
+    }
+    if (!isLengthStarted) {
+      isLengthStarted = true;
+      prepareOutput().writeByte(0);
+      pollAcknowledgement(MIN_PROBE_POLL_NANOS, onAcknowledged);
+    }
+  }
+
+  /** The kernel has no event for an acknowledgement. */
+  private void pollAcknowledgement(long delayNanos, Runnable onAcknowledged) {
+    Runnable repetition =
+        () -> pollAcknowledgement(Math.min(2 * delayNanos, MAX_PROBE_POLL_NANOS), onAcknowledged);
+    loop.schedule(
+        delayNanos,
+        () -> {
+          MovableChannel target = findReadyChannel();
+          if (target != null && output == null) {
+            target.checkAcknowledgement(isDone -> (isDone ? onAcknowledged : repetition).run());
+          } else if (open) {
+            repetition.run();
+          }
+        });
+  }
+
+  private void writeClientLength(ByteBuf buffer, int frameBytes) {
+    int lengthIndex = buffer.writerIndex();
+    removeSentLengthByte(buffer.writeInt(frameBytes), lengthIndex);
+  }
+
+  private void removeSentLengthByte(ByteBuf buffer, int lengthIndex) {
+    if (!isLengthStarted) {
+      return;
+    }
+    isLengthStarted = false;
+    if (buffer.getByte(lengthIndex) != 0) {
+      // The length cannot be sent. An empty frame keeps the peer from parsing a part of this one.
+      logRejection("a frame after a probe has %d bytes".formatted(buffer.getInt(lengthIndex)));
+      buffer.setInt(lengthIndex, 0);
+      loop.execute(() -> closeAndNotify(CloseReason.ERROR));
+    }
+    byte[] rest =
+        ByteBufUtil.getBytes(buffer, lengthIndex + 1, buffer.writerIndex() - lengthIndex - 1);
+    buffer.writerIndex(lengthIndex).writeBytes(rest);
   }
 
   private ByteBuf prepareOutput() {
@@ -285,7 +344,7 @@ final class SystemConnection implements Connection {
       int frameBytes = parts.stream().mapToInt(ByteBuf::readableBytes).sum();
       MovableChannel target = findReadyChannel();
       if (target != null && frameBytes < MIN_BULK_FRAME_BYTES) {
-        prepareOutput().writeInt(frameBytes);
+        writeClientLength(prepareOutput(), frameBytes);
         queueOutput(target);
         parts.forEach(target::write);
         writable = target.isWritable();
@@ -304,7 +363,7 @@ final class SystemConnection implements Connection {
     ByteBuf start = output != null ? output : loop.getAllocator().directBuffer(Integer.BYTES);
     output = null;
     if (isClient) {
-      start.writeInt(frameBytes);
+      writeClientLength(start, frameBytes);
     } else {
       FrameChecksum.writeHeader(start, frameBytes);
     }

@@ -1,5 +1,8 @@
 package io.quorumlog.runtime.system;
 
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -32,6 +35,15 @@ enum Transport {
 
   private static final ChannelOption<Integer> TCP_MAXSEG =
       new IntegerUnixChannelOption("TCP_MAXSEG", /* level= */ 6, /* optname= */ 2);
+
+  // From linux/tcp.h. Netty's EpollTcpInfo lacks tcpi_notsent_bytes.
+  private static final int TCP_INFO_STATE_OFFSET = 0;
+  private static final int TCP_INFO_UNACKED_OFFSET = 24;
+  private static final int TCP_INFO_NOTSENT_BYTES_OFFSET = 144;
+  private static final int TCP_ESTABLISHED = 1;
+  private static final ChannelOption<ByteBuffer> TCP_INFO =
+      new RawUnixChannelOption(
+          "TCP_INFO", /* level= */ 6, /* optname= */ 11, TCP_INFO_NOTSENT_BYTES_OFFSET + Integer.BYTES);
 
   /**
    * Keeps the segments of the connections that {@code listener} accepts below a client's receive
@@ -88,6 +100,20 @@ enum Transport {
               (option, value) -> channel.config().setOption(NioChannelOption.of(option), value));
     }
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+  }
+
+  /**
+   * Returns whether the peer has acknowledged all bytes in the kernel, and has neither closed nor
+   * reset the connection. NIO cannot tell, and reports any open channel.
+   */
+  static boolean isAcknowledged(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel) || !channel.isActive()) {
+      return channel.isActive();
+    }
+    ByteBuffer info = channel.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
+    return info.get(TCP_INFO_STATE_OFFSET) == TCP_ESTABLISHED
+        && info.getInt(TCP_INFO_UNACKED_OFFSET) == 0
+        && info.getInt(TCP_INFO_NOTSENT_BYTES_OFFSET) == 0;
   }
 
   static Transport selectFastest() {

@@ -18,7 +18,6 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommi
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * KafkaJS uses one connection to each broker, and repeats neither EndTxn nor TxnOffsetCommit. Each
@@ -63,7 +62,6 @@ class KafkaJsTransactionTest {
   }
 
   @Test
-  @ExpectedToFail("the request may be from an earlier transaction")
   void commitsOnConnectionThatIsOlderThanTheCoordinator() {
     assertThat(commitOffset(coordinatorId, 2)).isEqualTo(Errors.NONE);
     assertThat(startCommit(client).waitForResult().getResult().errorCode()).isZero();

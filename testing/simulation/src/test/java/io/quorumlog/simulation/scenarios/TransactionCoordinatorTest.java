@@ -143,9 +143,10 @@ class TransactionCoordinatorTest {
     assertCommitted("a", "b");
   }
 
-  /** TCP delivers the requests, and the end of their connections, in the next transaction. */
-  @Test
-  void timedOutRequestsOfAbortedTransactionDoNotJoinTheNextOne() {
+  /** TCP delivers the requests in the next transaction, and their connections' end then or later. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 60})
+  void timedOutRequestsOfAbortedTransactionDoNotJoinTheNextOne(int endDelaySeconds) {
     writeValue("a");
     commitTransaction();
     int groupCoordinatorId = cluster.getCoordinatorId(GROUP_ID);
@@ -157,15 +158,14 @@ class TransactionCoordinatorTest {
         .<Outcome<Long>>startOperation(
             callback -> abandoned.readStableOffset(1, GROUP_ID, scenario.partition, callback))
         .waitForResult();
-    for (int brokerId : List.of(1, groupCoordinatorId)) {
-      scenario.network.delayConnections(
-          cluster.getClientMachine(), scenario.getMachine(brokerId), Duration.ofSeconds(3));
-    }
-    var live = createRequests(Duration.ofSeconds(3));
-    addParticipants(live);
+    addParticipants(createRequests(Duration.ofSeconds(3)));
+    delayConnections(List.of(1, groupCoordinatorId), 3);
     abandoned.produceValue(1, producer, scenario.partition, sequence, "aborted", _ -> {});
     abandoned.commitOffset(groupCoordinatorId, producer, GROUP_ID, scenario.partition, 9, _ -> {});
+    scenario.runForMillis(1);
+    delayConnections(List.of(1, groupCoordinatorId), endDelaySeconds - 3);
     scenario.runForMillis(1000);
+    var live = createRequests(Duration.ofSeconds(3));
     producer =
         repeatRequest(
             callback -> live.endTransaction(getCoordinatorId(), producer, false, callback));
@@ -177,7 +177,7 @@ class TransactionCoordinatorTest {
             callback -> live.endTransaction(getCoordinatorId(), producer, true, callback));
 
     scenario.runForMillis(1000);
-    var reader = new CommittedReader(scenario.client, scenario.partition, 1 << 20);
+    var reader = new CommittedReader(cluster.createClient(Duration.ofSeconds(3)), scenario.partition, 1 << 20);
     this.<FetchResponseData.PartitionData>repeatRequest(
         callback -> reader.fetchValues(1, "", callback));
     long offset =
@@ -185,6 +185,13 @@ class TransactionCoordinatorTest {
             callback ->
                 live.readStableOffset(groupCoordinatorId, GROUP_ID, scenario.partition, callback));
     assertThat(List.of(reader.getValues(), offset)).containsExactly(List.of("a"), 1L);
+  }
+
+  private void delayConnections(List<Integer> brokerIds, int delaySeconds) {
+    for (int brokerId : brokerIds) {
+      scenario.network.delayConnections(
+          cluster.getClientMachine(), scenario.getMachine(brokerId), Duration.ofSeconds(delaySeconds));
+    }
   }
 
   private TransactionRequests createRequests(Duration requestTimeout) {
