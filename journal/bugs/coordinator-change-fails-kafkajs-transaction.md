@@ -1,4 +1,4 @@
-# Open: a coordinator change fails each open KafkaJS transaction
+# A coordinator change failed each open KafkaJS transaction
 
 **Found by** two model-run tests, in 8 of 8 runs with a preferred election or a clean shutdown.
 
@@ -10,4 +10,9 @@ The same wait [let a late offset commit through](pooled-connections-lose-commits
 
 **Not chosen.** A retriable error would prove that the client is alive, but KafkaJS does not retry that either. An earlier request since the takeover is no proof, because it can be delayed too.
 
-**Test.** `KafkaJsTransactionTest.commitsOnConnectionThatIsOlderThanTheCoordinator` is expected to fail.
+**Fix.** KafkaJS's EndTxn is accepted after [a probe](../connection-probes.md). It cannot be late in any case: after a failed EndTxn, that producer stays in its committing state and begins no transaction. The probe protects a client that only looks like KafkaJS.
+Its TxnOffsetCommit can be late on an open connection. But KafkaJS looks up the coordinator before each one, so only a connection that was open during this broker's previous leadership is closed.
+
+**Cost.** About 340 ms for the first EndTxn after a change. A transaction still fails if it sends offsets both before and after its group returns to an earlier coordinator.
+
+**Tests.** `KafkaJsTransactionTest`, and `TransactionTest.delayedOffsetOfKafkaJsDoesNotReplaceOneThatAnInterimCoordinatorHasStored`.

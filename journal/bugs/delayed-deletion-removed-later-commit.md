@@ -11,6 +11,6 @@ After a wait, the connection counts as opened at that time, so that deleting man
 
 **Not chosen.** Closing the connection is safe however late its end arrives. But librdkafka does not repeat a deletion, and a repeated request for several groups fails for those that are gone.
 
-**Cost.** 300 ms for such a deletion. A late one is still applied if the end of its connection arrives over 300 ms after it.
+**Cost.** About 340 ms for such a deletion. The wait alone missed an end that was over 300 ms late, so [a probe](../connection-probes.md) now follows it.
 
-**Tests.** `CommitOrderTest.dropsTimedOutDeletionThatWouldRemoveALaterCommit` and `delaysOnlyTheFirstDeletionOfALiveConnection`.
+**Tests.** `CommitOrderTest.dropsTimedOutDeletionThatWouldRemoveALaterCommit` and `dropsTimedOutDeletionWhoseConnectionEndIsDelayed`.

@@ -1,4 +1,4 @@
-# Open: the offset commits of a client with a connection pool fail
+# The offset commits of a client with a connection pool failed
 
 **Found by** a model-run test of clients: 24 to 29 of 300 commits of kafka-go, without a fault.
 
@@ -11,6 +11,9 @@ kafka-go takes any idle connection for a request, and repeats none.
 | Accept at once a commit that lowers no offset | A late commit would undo a rewind, and so skip records |
 | Accept a connection on which the client has been answered since the newer commit | Untried. It is exact, but helps only a client that sends other requests in between |
 
-A failed commit is better than a wrong offset, so the refusal stays.
+**Fix.** A non-member's suspect commit waits until [a probe](../connection-probes.md) shows that its client still has the connection, unless it is Java's.
+A pool can also follow a timed-out commit with one on an *older* connection, so every change of connection is suspect now, unless the connection is newer than the last commit.
 
-**Test.** `CommitOrderTest.acceptsCommitsOfClientWithConnectionPool` is expected to fail.
+**Cost.** About 340 ms for a commit that uses another connection than its partition's last one.
+
+**Tests.** `CommitOrderTest.acceptsCommitsOfClientWithConnectionPool`, `dropsOvertakenCommitWhoseConnectionEndIsDelayed` and `confirmedCommitPrecedesCommitThatArrivesDuringItsProbe`.

@@ -15,7 +15,10 @@ A late batch can only join as its transaction's first in the partition, which al
 
 **Cost.** A retry on a new connection that waits behind such a batch gets a retriable error once.
 
-**Still open** if the connection's end arrives later than the verification, or if the client abandons a request without closing its connection.
+**Second fix.** The connection's end could arrive later than the verification. `RecentAborts` now knows when a producer's last abort marker arrived. A connection that is older than that, or than the leadership, must pass [a probe](../connection-probes.md).
+That delays the first request after an abort or a leader change by up to 40 ms. Having the coordinator report its last abort would spare the leader changes, but needs a new stored field.
+
+**Still open** if the client abandons a request without closing its connection, as KafkaJS does, or if a proxy passes the request on before it has the connection's end. Such a request equals a live one in every byte.
 
 **Test.** `TransactionCoordinatorTest.timedOutRequestsOfAbortedTransactionDoNotJoinTheNextOne` committed both the record and the offset before the fix.
 On real processes, none of 30 batches joined whose connection was closed behind them, and all 30 did on open connections.

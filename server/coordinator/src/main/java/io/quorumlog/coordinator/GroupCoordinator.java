@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator;
 
-import io.quorumlog.coordinator.transaction.RecentAborts;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.coordinator.api.BatchRunner;
@@ -32,6 +31,7 @@ import io.quorumlog.coordinator.transaction.LocalCallHandler;
 import io.quorumlog.coordinator.transaction.OrphanedTransactions;
 import io.quorumlog.coordinator.transaction.ParticipantChecks;
 import io.quorumlog.coordinator.transaction.PartitionVerifier;
+import io.quorumlog.coordinator.transaction.RecentAborts;
 import io.quorumlog.coordinator.transaction.TransactionEnvironment;
 import io.quorumlog.coordinator.transaction.TransactionStatistics;
 import io.quorumlog.coordinator.transaction.TransactionVerifier;
@@ -134,7 +134,8 @@ public final class GroupCoordinator {
             settings.get(CoordinatorSettings.RETENTION_CHECK_INTERVAL));
     router = new GroupRouter(environment, replicas, settings.get(NodeSettings.NODE_ID));
     callHandler =
-        new LocalCallHandler(router, replicas, new ParticipantChecks(router, replicas, metadata), aborts);
+        new LocalCallHandler(
+            router, replicas, new ParticipantChecks(router, replicas, metadata), aborts);
     orphans =
         new OrphanedTransactions(
             environment.transactions(),

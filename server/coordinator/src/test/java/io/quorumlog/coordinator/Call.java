@@ -1,8 +1,5 @@
 package io.quorumlog.coordinator;
 
-import io.quorumlog.runtime.EventLoop;
-import java.util.concurrent.TimeUnit;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -11,7 +8,10 @@ import io.quorumlog.protocol.ByteBufReader;
 import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.protocol.ClientSession;
 import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.simulated.Simulator;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
@@ -41,7 +41,13 @@ final class Call<R extends ApiMessage> implements RequestContext {
   /** Whether the client has closed the connection, and that end has not arrived. */
   boolean isAbandoned;
 
-  Call(Simulator simulator, EventLoop loop, int version, R emptyResponse, long connectionOpenNanos, Map<Long, Long> confirmedNanosByConnection) {
+  Call(
+      Simulator simulator,
+      EventLoop loop,
+      int version,
+      R emptyResponse,
+      long connectionOpenNanos,
+      Map<Long, Long> confirmedNanosByConnection) {
     this.loop = loop;
     startNanos = loop.getNanos();
     this.confirmedNanosByConnection = confirmedNanosByConnection;

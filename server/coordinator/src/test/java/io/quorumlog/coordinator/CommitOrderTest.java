@@ -1,16 +1,16 @@
 package io.quorumlog.coordinator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.metadata.MetadataRecord;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitOrderTest {
   private final CoordinatorFixture fixture = new CoordinatorFixture();
@@ -188,7 +188,13 @@ class CommitOrderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 0, false", "'', 1, false", "'', 0, true", "librdkafka, 0, false", "librdkafka, 1, false"})
+  @CsvSource({
+    "'', 0, false",
+    "'', 1, false",
+    "'', 0, true",
+    "librdkafka, 0, false",
+    "librdkafka, 1, false"
+  })
   void dropsOvertakenCommitWhoseConnectionEndIsDelayed(
       String softwareName, int abandonedIndex, boolean changesCoordinator) {
     fixture.clientSoftwareName = softwareName;

@@ -237,8 +237,12 @@ final class CoordinatorFixture {
             loop,
             version,
             emptyResponse,
-            connectionOpenNanos == null ? openConnection() : connectionOpenNanos, confirmedNanosByConnection);
-    call.setClientBehavior(isKafkaJs ? ClientBehavior.KAFKAJS : ClientBehavior.identifySoftware(clientSoftwareName, "", ""));
+            connectionOpenNanos == null ? openConnection() : connectionOpenNanos,
+            confirmedNanosByConnection);
+    call.setClientBehavior(
+        isKafkaJs
+            ? ClientBehavior.KAFKAJS
+            : ClientBehavior.identifySoftware(clientSoftwareName, "", ""));
     call.clientId = clientId;
     ApiBinding<?> binding = getBinding(apiKey);
     assertThat((int) call.getApiVersion()).isBetween(binding.minVersion(), binding.maxVersion());

@@ -435,7 +435,8 @@ class TransactionAdmissionTest {
                       }
 
                       @Override
-                      public void verifyTransaction(long takeoverNanos, ObjIntConsumer<Errors> callback) {
+                      public void verifyTransaction(
+                          long takeoverNanos, ObjIntConsumer<Errors> callback) {
                         verifications.add(callback);
                       }
                     }));

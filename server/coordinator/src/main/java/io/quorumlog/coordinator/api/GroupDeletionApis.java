@@ -87,8 +87,7 @@ public final class GroupDeletionApis {
             context,
             countEntries(request),
             () -> collectPartitions(request, image),
-            partitions ->
-                writeDeletion(request, context, image, partitions));
+            partitions -> writeDeletion(request, context, image, partitions));
   }
 
   private static long countEntries(OffsetDeleteRequestData request) {
@@ -130,8 +129,7 @@ public final class GroupDeletionApis {
     }
     if (mayBeOvertaken(shard, groupId, context)) {
       olderConnections.repeatIfConnected(
-          context,
-          () -> writeDeletion(request, context, image, requestedPartitions));
+          context, () -> writeDeletion(request, context, image, requestedPartitions));
       return;
     }
     Access access = context.getAccess();
@@ -211,8 +209,7 @@ public final class GroupDeletionApis {
     return response;
   }
 
-  private void deleteGroup(
-      String groupId, RequestContext context, Consumer<Errors> callback) {
+  private void deleteGroup(String groupId, RequestContext context, Consumer<Errors> callback) {
     if (!context.getAccess().isAllowedOnGroup(AclOperation.DELETE, groupId)) {
       callback.accept(Errors.GROUP_AUTHORIZATION_FAILED);
       return;
@@ -225,8 +222,7 @@ public final class GroupDeletionApis {
     if (group != null && group.hasMembers()) {
       reportConfirmedRefusal(shard, Errors.NON_EMPTY_GROUP, callback);
     } else if (mayBeOvertaken(shard, groupId, context)) {
-      olderConnections.repeatIfConnected(
-          context, () -> deleteGroup(groupId, context, callback));
+      olderConnections.repeatIfConnected(context, () -> deleteGroup(groupId, context, callback));
     } else {
       shard.writeRecord(
           new GroupRecord.DeleteGroup(groupId),

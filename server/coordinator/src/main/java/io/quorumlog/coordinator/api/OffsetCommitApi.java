@@ -135,7 +135,9 @@ public final class OffsetCommitApi {
         return;
       }
       record =
-          shard.getCommitOrder().removeReplacedRows(record, source, context.getConnectionLiveNanos());
+          shard
+              .getCommitOrder()
+              .removeReplacedRows(record, source, context.getConnectionLiveNanos());
     }
     boolean verifiesTopics =
         !TopicReferences.usesTopicIds(context.getApiVersion())

@@ -1,15 +1,15 @@
 package io.quorumlog.coordinator.partition;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.ArrayList;
-import java.util.List;
 import io.quorumlog.coordinator.state.CommittedOffset;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.coordinator.state.TopicOffsets;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -118,7 +118,10 @@ public final class CommitOrder {
    * Must be created when the replica becomes the leader, from which on no other leader stores a
    * commit.
    */
-  CommitOrder(Function<String, @Nullable StoredGroup> storedGroups, LongSupplier clock, long formerLeadershipEndNanos) {
+  CommitOrder(
+      Function<String, @Nullable StoredGroup> storedGroups,
+      LongSupplier clock,
+      long formerLeadershipEndNanos) {
     this.formerLeadershipEndNanos = formerLeadershipEndNanos;
     this.storedGroups = storedGroups;
     this.clock = clock;
@@ -238,7 +241,9 @@ public final class CommitOrder {
     };
   }
 
-  /** Notes that the log has refused {@code commit}, for which {@link #startCommit} was just called. */
+  /**
+   * Notes that the log has refused {@code commit}, for which {@link #startCommit} was just called.
+   */
   void recordRefusal(GroupRecord.CommitOffsets commit) {
     GroupSources sources = Objects.requireNonNull(sourcesByGroup.get(commit.groupId()));
     for (TopicOffsets topic : commit.topics()) {

@@ -88,7 +88,9 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
     this.commitOrder = commitOrder;
     retention = new OffsetRetention(this, environment);
     transactions = new TransactionCoordinator(this, environment.transactions());
-    transactionalCommits = new TransactionalCommits(this, environment.transactions(), commitOrder.getFormerLeadershipEndNanos());
+    transactionalCommits =
+        new TransactionalCommits(
+            this, environment.transactions(), commitOrder.getFormerLeadershipEndNanos());
     writer =
         new OffsetsLogWriter(
             environment.loop(),
@@ -262,15 +264,16 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
     }
     environment.memory().addUsage(growthBytes);
     Consumer<Errors> orderCallback = commitOrder.startCommit(commit, source);
-    boolean isAppended = writer.writeRecord(
-        retentionMillis > 0
-            ? new GroupRecord.CommitOffsetsWithRetention(commit, retentionMillis)
-            : commit,
-        error -> {
-          environment.memory().addUsage(-growthBytes);
-          orderCallback.accept(error);
-          callback.accept(error);
-        });
+    boolean isAppended =
+        writer.writeRecord(
+            retentionMillis > 0
+                ? new GroupRecord.CommitOffsetsWithRetention(commit, retentionMillis)
+                : commit,
+            error -> {
+              environment.memory().addUsage(-growthBytes);
+              orderCallback.accept(error);
+              callback.accept(error);
+            });
     if (!isAppended) {
       commitOrder.recordRefusal(commit);
     }

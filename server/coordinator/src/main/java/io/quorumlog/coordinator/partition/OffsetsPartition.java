@@ -194,7 +194,9 @@ final class OffsetsPartition implements Replica.Listener {
     if (replica.isLeader()) {
       lastLedEpoch = leaderEpoch;
       if (commitOrder == null) {
-        commitOrder = new CommitOrder(this::findStoredGroup, environment.loop()::getNanos, formerLeadershipEndNanos);
+        commitOrder =
+            new CommitOrder(
+                this::findStoredGroup, environment.loop()::getNanos, formerLeadershipEndNanos);
       }
     }
   }

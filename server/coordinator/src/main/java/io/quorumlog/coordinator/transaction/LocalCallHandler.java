@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Serves a call with this broker's coordinators and replicas. */
-public record LocalCallHandler(GroupRouter router, Replicas replicas, ParticipantChecks checks, RecentAborts aborts)
+public record LocalCallHandler(
+    GroupRouter router, Replicas replicas, ParticipantChecks checks, RecentAborts aborts)
     implements LeaderCall.Handler {
 
   @Override

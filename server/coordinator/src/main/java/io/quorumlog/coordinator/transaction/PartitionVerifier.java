@@ -1,9 +1,9 @@
 package io.quorumlog.coordinator.transaction;
 
-import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.Participants;
 import io.quorumlog.coordinator.state.PartitionSet;
+import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +30,11 @@ public final class PartitionVerifier implements TransactionVerifier {
 
   @Override
   public void verifyPartition(
-      Claim claim, PartitionId partitionId, RequestContext context, long takeoverNanos, Consumer<Verification> callback) {
+      Claim claim,
+      PartitionId partitionId,
+      RequestContext context,
+      long takeoverNanos,
+      Consumer<Verification> callback) {
     if (!claim.addsParticipant()) {
       // In a shared call, a delayed batch for another partition would fail this one too.
       calls.verifyParticipants(

@@ -33,5 +33,10 @@ public interface TransactionVerifier {
    * @param context that of the batch's request
    * @param takeoverNanos when this broker became the partition's leader
    */
-  void verifyPartition(Claim claim, PartitionId partitionId, RequestContext context, long takeoverNanos, Consumer<Verification> callback);
+  void verifyPartition(
+      Claim claim,
+      PartitionId partitionId,
+      RequestContext context,
+      long takeoverNanos,
+      Consumer<Verification> callback);
 }

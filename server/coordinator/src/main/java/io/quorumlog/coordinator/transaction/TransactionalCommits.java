@@ -1,6 +1,5 @@
 package io.quorumlog.coordinator.transaction;
 
-import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.state.GroupRecord;
@@ -8,6 +7,7 @@ import io.quorumlog.coordinator.state.Participants;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Claim;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Verification;
+import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +34,8 @@ public final class TransactionalCommits {
 
   private record Key(String groupId, long producerId) {}
 
-  public TransactionalCommits(CoordinatorShard shard, TransactionEnvironment environment, long formerLeadershipEndNanos) {
+  public TransactionalCommits(
+      CoordinatorShard shard, TransactionEnvironment environment, long formerLeadershipEndNanos) {
     this.shard = shard;
     this.formerLeadershipEndNanos = formerLeadershipEndNanos;
     calls = environment.calls();
@@ -87,7 +88,8 @@ public final class TransactionalCommits {
     long connectionOpenNanos = context.getConnectionOpenNanos();
     StoredGroup group = shard.getStore().getGroup(key.groupId());
     // The offsets that an earlier leader has stored may be from a later transaction with this
-    // epoch. KafkaJS looks up the coordinator before each request, so it can have abandoned one only
+    // epoch. KafkaJS looks up the coordinator before each request, so it can have abandoned one
+    // only
     // if this broker has coordinated before.
     long minOpenNanos =
         context.getClientBehavior().retriesTransactionRequests()

@@ -1,8 +1,5 @@
 package io.quorumlog.runtime.system;
 
-import io.netty.channel.unix.RawUnixChannelOption;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
@@ -17,6 +14,9 @@ import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Map;
 import jdk.net.ExtendedSocketOptions;
 
@@ -43,7 +43,10 @@ enum Transport {
   private static final int TCP_ESTABLISHED = 1;
   private static final ChannelOption<ByteBuffer> TCP_INFO =
       new RawUnixChannelOption(
-          "TCP_INFO", /* level= */ 6, /* optname= */ 11, TCP_INFO_NOTSENT_BYTES_OFFSET + Integer.BYTES);
+          "TCP_INFO",
+          /* level= */ 6,
+          /* optname= */ 11,
+          TCP_INFO_NOTSENT_BYTES_OFFSET + Integer.BYTES);
 
   /**
    * Keeps the segments of the connections that {@code listener} accepts below a client's receive

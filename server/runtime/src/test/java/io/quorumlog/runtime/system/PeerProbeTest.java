@@ -1,11 +1,11 @@
 package io.quorumlog.runtime.system;
 
 import static io.quorumlog.runtime.system.SystemRuntimeTest.findFreeEndpoint;
-import io.quorumlog.common.Endpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.Endpoint;
 import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
@@ -92,7 +92,8 @@ class PeerProbeTest {
       frames.put(FRAME);
     }
     for (int idleCount = 0; idleCount < 20; Thread.sleep(1)) {
-      idleCount = client.write(frames.hasRemaining() ? frames : frames.clear()) > 0 ? 0 : idleCount + 1;
+      idleCount =
+          client.write(frames.hasRemaining() ? frames : frames.clear()) > 0 ? 0 : idleCount + 1;
     }
     if (!isOpen) {
       client.close();
@@ -143,7 +144,9 @@ class PeerProbeTest {
 
     loop.execute(() -> connection.sendSharedFrame(List.of(new byte[16 << 20])));
 
-    assertThat(client.socket().getInputStream().readAllBytes()).hasSizeLessThan(16 << 20).containsOnly(0);
+    assertThat(client.socket().getInputStream().readAllBytes())
+        .hasSizeLessThan(16 << 20)
+        .containsOnly(0);
   }
 
   private boolean probeClient() throws Exception {

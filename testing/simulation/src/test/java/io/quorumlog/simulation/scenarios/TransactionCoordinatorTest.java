@@ -143,7 +143,9 @@ class TransactionCoordinatorTest {
     assertCommitted("a", "b");
   }
 
-  /** TCP delivers the requests in the next transaction, and their connections' end then or later. */
+  /**
+   * TCP delivers the requests in the next transaction, and their connections' end then or later.
+   */
   @ParameterizedTest
   @ValueSource(ints = {3, 60})
   void timedOutRequestsOfAbortedTransactionDoNotJoinTheNextOne(int endDelaySeconds) {
@@ -177,7 +179,9 @@ class TransactionCoordinatorTest {
             callback -> live.endTransaction(getCoordinatorId(), producer, true, callback));
 
     scenario.runForMillis(1000);
-    var reader = new CommittedReader(cluster.createClient(Duration.ofSeconds(3)), scenario.partition, 1 << 20);
+    var reader =
+        new CommittedReader(
+            cluster.createClient(Duration.ofSeconds(3)), scenario.partition, 1 << 20);
     this.<FetchResponseData.PartitionData>repeatRequest(
         callback -> reader.fetchValues(1, "", callback));
     long offset =
@@ -190,7 +194,9 @@ class TransactionCoordinatorTest {
   private void delayConnections(List<Integer> brokerIds, int delaySeconds) {
     for (int brokerId : brokerIds) {
       scenario.network.delayConnections(
-          cluster.getClientMachine(), scenario.getMachine(brokerId), Duration.ofSeconds(delaySeconds));
+          cluster.getClientMachine(),
+          scenario.getMachine(brokerId),
+          Duration.ofSeconds(delaySeconds));
     }
   }
 
