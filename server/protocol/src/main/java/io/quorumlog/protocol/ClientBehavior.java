@@ -137,6 +137,14 @@ public enum ClientBehavior {
     return this == JAVA || this == LIBRDKAFKA;
   }
 
+  /**
+   * Whether a consumer is known to keep reading its other partitions, and a backlog, while Fetch
+   * refuses a partition and Metadata names no leader for it.
+   */
+  public boolean toleratesWithheldLeader() {
+    return this == JAVA;
+  }
+
   /** Whether a client is known to ask another broker after its connection has closed. */
   public boolean rotatesBrokers() {
     return this == JAVA || this == LIBRDKAFKA;

@@ -378,6 +378,11 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
+  public void discourageReconnection() {
+    connection.discourageReconnection();
+  }
+
+  @Override
   public boolean followsReplacedProduce() {
     return connection.getRelease().hasRefusedProduce();
   }

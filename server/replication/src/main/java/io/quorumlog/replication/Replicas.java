@@ -43,6 +43,20 @@ public interface Replicas extends LocalReplicas {
   }
 
   /**
+   * Returns those of {@link #findUnconfirmedPartitions} whose clients may be served better by
+   * another broker. For the others, this broker observes a controller outage rather than a cut, or
+   * too few replicas are beyond that cut to commit a record. That is no proof of a leadership.
+   */
+  default Map<UUID, IntSet> findReplaceablePartitions() {
+    return Map.of();
+  }
+
+  /** Returns whether this broker {@link #isIsolated}, and is no partition's confirmed leader. */
+  default boolean isIsolatedWithoutLeadership() {
+    return false;
+  }
+
+  /**
    * Asks the leaders to remove this stopping broker from their ISRs, and calls back once they have,
    * or after the stall timeout. Unlike a removal by the controller, that suspends no commits.
    */

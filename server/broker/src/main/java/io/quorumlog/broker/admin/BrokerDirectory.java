@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataView;
@@ -58,7 +59,8 @@ final class BrokerDirectory {
    * Its client would only reconnect, and kcat exits when it has no connection left.
    */
   Map<UUID, IntSet> selectWithheldLeaders(RequestContext context, Collection<TopicImage> topics) {
-    Map<UUID, IntSet> unconfirmed = replicas.findUnconfirmedPartitions();
+    Map<UUID, IntSet> unconfirmed =
+        LeaderLookup.findWithheldPartitions(replicas, context.getClientBehavior());
     if (unconfirmed.isEmpty()
         || topics.stream()
             .noneMatch(topic -> withholdsLeader(context, topic, unconfirmed.get(topic.getId())))) {
@@ -72,6 +74,7 @@ final class BrokerDirectory {
                 topic ->
                     hasConfirmedReplica(
                         topic, unconfirmed.getOrDefault(topic.getId(), IntSet.of())))) {
+      context.discourageReconnection();
       context.closeAfterResponse("no controller quorum confirms the leaders that it asked for");
     }
     return unconfirmed;
@@ -120,6 +123,7 @@ final class BrokerDirectory {
 
   private void refuseRequest(RequestContext context, String reason) {
     runtime.countEvent("admin.metadata_refused");
+    context.discourageReconnection();
     context.closeConnection(reason);
   }
 

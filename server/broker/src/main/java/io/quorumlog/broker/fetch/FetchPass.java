@@ -236,7 +236,7 @@ final class FetchPass {
       addError(partition, Errors.TOPIC_AUTHORIZATION_FAILED, null);
       return true;
     }
-    Replica replica = partition.findReplica(leaders, isLocalRack);
+    Replica replica = partition.findReplica(leaders, isLocalRack, context.getClientBehavior());
     if (replica == null) {
       addMissingLeaderResult(partition);
       return true;
@@ -266,7 +266,8 @@ final class FetchPass {
     if (!hasRecords) {
       partition.subscribe();
     }
-    return hasRecords;
+    // No listener is notified when an unconfirmed leader starts to send its clients away.
+    return hasRecords || replica.isUnconfirmedLeader();
   }
 
   /** Sends the client to another broker. */
@@ -422,7 +423,7 @@ final class FetchPass {
             partition.getVisibleEndOffset(log),
             limitBytes,
             fetch.getStoreWaiter());
-    if (records == null && !leader.isLeader()) {
+    if (records == null && !leader.isLeader() && leaders.isWithheld(leader, context.getClientBehavior())) {
       // The load continues. An empty response would keep the client from a successor.
       addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return false;

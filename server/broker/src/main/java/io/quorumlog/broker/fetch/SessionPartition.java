@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicImage;
@@ -81,7 +82,7 @@ final class SessionPartition implements Replica.Listener {
    * Returns the replica if it can serve the epoch and offset that the client expects. It is looked
    * up only after a change.
    */
-  @Nullable Replica findReplica(LeaderLookup leaders, boolean allowsFollower) {
+  @Nullable Replica findReplica(LeaderLookup leaders, boolean allowsFollower, ClientBehavior client) {
     if (replica != null
         && (LeaderLookup.isLeaderInEpoch(replica, currentLeaderEpoch)
             || (allowsFollower
@@ -93,9 +94,12 @@ final class SessionPartition implements Replica.Listener {
     replica = leaders.findLeader(topic, key.partitionIndex(), currentLeaderEpoch);
     if (replica == null) {
       replica =
-          leaders.findUnconfirmedLeaderWithRecords(
+          leaders.findUnconfirmedLeader(
               topic, key.partitionIndex(), currentLeaderEpoch, fetchOffset);
-      if (replica != null && fetchOffset >= getVisibleEndOffset(replica.getLog())) {
+      if (replica != null
+          && fetchOffset >= getVisibleEndOffset(replica.getLog())
+          && leaders.isWithheld(replica, client)) {
+        // An empty response would keep the client from a successor.
         replica = null;
       }
     }

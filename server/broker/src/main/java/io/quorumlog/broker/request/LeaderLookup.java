@@ -1,5 +1,9 @@
 package io.quorumlog.broker.request;
 
+import java.util.UUID;
+import java.util.Map;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
 import io.quorumlog.controllerclient.ControllerSession;
@@ -51,18 +55,35 @@ public final class LeaderLookup {
   }
 
   /**
-   * Returns the replica if it is an unconfirmed leader that has committed records at {@code
-   * offset}. Those are never wrong, whereas an empty response would keep the client from a
-   * successor.
+   * Returns the indexes, by topic id, of the partitions whose {@code client} is sent to other
+   * brokers: Metadata names no leader, and a Fetch without records fails. That stops most clients
+   * on other partitions too, so they are sent away only from one that may be served elsewhere.
    */
-  public @Nullable Replica findUnconfirmedLeaderWithRecords(
+  public static Map<UUID, IntSet> findWithheldPartitions(Replicas replicas, ClientBehavior client) {
+    return client.toleratesWithheldLeader()
+        ? replicas.findUnconfirmedPartitions()
+        : replicas.findReplaceablePartitions();
+  }
+
+  /** Returns whether {@link #findWithheldPartitions} includes that of {@code replica}. */
+  public boolean isWithheld(Replica replica, ClientBehavior client) {
+    PartitionId partitionId = replica.getPartitionId();
+    return findWithheldPartitions(replicas, client)
+        .getOrDefault(partitionId.topicId(), IntSet.of())
+        .contains(partitionId.partitionIndex());
+  }
+
+  /**
+   * Returns the replica if it is an unconfirmed leader that has not deleted {@code offset}. Its
+   * committed records are never wrong.
+   */
+  public @Nullable Replica findUnconfirmedLeader(
       @Nullable TopicImage topic, int partitionIndex, int expectedLeaderEpoch, long offset) {
     Replica replica = findReplica(topic, partitionIndex);
     return replica != null
             && replica.isUnconfirmedLeader()
             && (expectedLeaderEpoch < 0 || expectedLeaderEpoch == replica.getLeaderEpoch())
             && offset >= replica.getLog().getEarliestOffset()
-            && offset < replica.getLog().getHighWatermark()
         ? replica
         : null;
   }

@@ -52,6 +52,9 @@ public final class PeerHealth {
   /** When the peer last reported a reachable controller quorum, unless it has denied it since. */
   private long quorumReportNanos = PauseAwareClock.NEVER;
 
+  /** Whether the peer's last frame said that it reaches no controller quorum. */
+  private boolean hasDeniedQuorum;
+
   PeerHealth(ReplicationEnvironment environment, Peers peers, Peer peer) {
     this.loop = environment.loop();
     this.clock = environment.clock();
@@ -90,6 +93,14 @@ public final class PeerHealth {
   /** Returns whether the peer is reachable, and has reported a quorum after {@code nanos}. */
   public boolean reachesQuorumAfter(long nanos) {
     return quorumReportNanos > nanos && isReachable();
+  }
+
+  /**
+   * Returns whether the peer may be beyond a network cut, together with a controller quorum. One
+   * that lost the quorum before it became silent has more likely failed during an outage.
+   */
+  public boolean mayBeBeyondCut() {
+    return isSilent() && !hasDeniedQuorum;
   }
 
   public long getSilenceNanos() {
@@ -184,6 +195,7 @@ public final class PeerHealth {
   }
 
   void recordQuorumReport(boolean isQuorumReachable) {
+    hasDeniedQuorum = !isQuorumReachable;
     quorumReportNanos = isQuorumReachable ? clock.getNanos() : PauseAwareClock.NEVER;
   }
 

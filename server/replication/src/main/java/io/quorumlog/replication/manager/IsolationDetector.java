@@ -1,5 +1,6 @@
 package io.quorumlog.replication.manager;
 
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
@@ -24,8 +25,12 @@ final class IsolationDetector {
   private final Peers peers;
   private final Collection<PartitionReplica> replicas;
 
+  /** The results of one pass over the replicas. Each map has partition indexes by topic id. */
+  private record Partitions(
+      Map<UUID, IntSet> unconfirmed, Map<UUID, IntSet> replaceable, boolean hasConfirmedLeader) {}
+
   /** Computed on demand, and valid until a role changes or the monitor runs. */
-  private @Nullable Map<UUID, IntSet> unconfirmedPartitions;
+  private @Nullable Partitions partitions;
 
   /** When the monitor last found a controller quorum reachable. */
   private long lastQuorumNanos;
@@ -53,7 +58,7 @@ final class IsolationDetector {
   }
 
   void invalidatePartitions() {
-    unconfirmedPartitions = null;
+    partitions = null;
   }
 
   /** See {@link Replicas#isIsolated}. */
@@ -69,34 +74,60 @@ final class IsolationDetector {
         || peers.selectIds(peer -> peer.getHealth().reachesQuorumAfter(reportNanos)).length > 0;
   }
 
-  /** See {@link Replicas#findUnconfirmedPartitions}. */
-  Map<UUID, IntSet> findUnconfirmedPartitions() {
-    if (environment.session().isQuorumReachable()) {
-      return Map.of();
-    }
-    if (unconfirmedPartitions == null) {
-      unconfirmedPartitions = computeUnconfirmedPartitions();
-    }
-    return unconfirmedPartitions;
+  /** See {@link Replicas#isIsolatedWithoutLeadership}. */
+  boolean isIsolatedWithoutLeadership() {
+    return isIsolated() && !getPartitions().hasConfirmedLeader();
   }
 
-  private Map<UUID, IntSet> computeUnconfirmedPartitions() {
-    Map<UUID, IntSet> partitions = new HashMap<>();
+  /** See {@link Replicas#findUnconfirmedPartitions}. */
+  Map<UUID, IntSet> findUnconfirmedPartitions() {
+    return environment.session().isQuorumReachable() ? Map.of() : getPartitions().unconfirmed();
+  }
+
+  /** See {@link Replicas#findReplaceablePartitions}. */
+  Map<UUID, IntSet> findReplaceablePartitions() {
+    return environment.session().isQuorumReachable() ? Map.of() : getPartitions().replaceable();
+  }
+
+  private Partitions getPartitions() {
+    if (partitions == null) {
+      partitions = classifyPartitions();
+    }
+    return partitions;
+  }
+
+  private Partitions classifyPartitions() {
+    Map<UUID, IntSet> unconfirmed = new HashMap<>();
+    Map<UUID, IntSet> replaceable = new HashMap<>();
+    boolean hasConfirmedLeader = false;
     for (PartitionReplica replica : replicas) {
-      if (replica.isUnconfirmedLeader() || replica.getKnownEpoch() > replica.getLeaderEpoch()) {
-        addPartition(partitions, replica.getPartitionId());
+      hasConfirmedLeader |= replica.isLeader();
+      if (replica.getKnownEpoch() > replica.getLeaderEpoch()) {
+        addPartition(unconfirmed, replica.getPartitionId());
+        addPartition(replaceable, replica.getPartitionId());
+      } else if (replica.isUnconfirmedLeader()) {
+        addPartition(unconfirmed, replica.getPartitionId());
       }
     }
     ClusterImage image = environment.metadata().getImage();
+    int[] cutPeerIds = peers.selectIds(peer -> peer.getHealth().mayBeBeyondCut());
     for (int peerId : peers.selectIds(peer -> peer.getHealth().isSilent())) {
       for (PartitionId partitionId : image.listPartitionsOfBroker(peerId)) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
         if (((state.isrMask() | state.elrMask()) & state.getReplicaBit(peerId)) != 0) {
-          addPartition(partitions, partitionId);
+          addPartition(unconfirmed, partitionId);
+          TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
+          if (state.countNodes(state.computeMask(cutPeerIds))
+              >= topic.getConfig().getEffectiveMinIsr(state)) {
+            addPartition(replaceable, partitionId);
+          }
         }
       }
     }
-    return partitions;
+    // A majority beyond the cut can give a partition new replicas.
+    boolean isInMinority = 2 * cutPeerIds.length > peers.getPeerCount();
+    return new Partitions(
+        unconfirmed, isInMinority || isIsolated() ? unconfirmed : replaceable, hasConfirmedLeader);
   }
 
   private static void addPartition(Map<UUID, IntSet> partitions, PartitionId partitionId) {

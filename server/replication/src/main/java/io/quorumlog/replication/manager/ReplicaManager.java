@@ -177,6 +177,16 @@ public final class ReplicaManager implements Replicas {
   }
 
   @Override
+  public Map<UUID, IntSet> findReplaceablePartitions() {
+    return isolation.findReplaceablePartitions();
+  }
+
+  @Override
+  public boolean isIsolatedWithoutLeadership() {
+    return isolation.isIsolatedWithoutLeadership();
+  }
+
+  @Override
   public long getAppendTimeMillis(long wallClockMillis) {
     return retentionClock.getAppendTimeMillis(wallClockMillis, peers);
   }

@@ -30,45 +30,87 @@ class UnconfirmedLeaderTest {
   void keepsNoClientWhenCutOffTogetherWithOneFollower() {
     scenario.produceValues("deleted", "kept");
     assertThat(findLeader(scenario.client, 2, scenario.partition).isSuccess()).isTrue();
-    List<SimulatedMachine> minority = List.of(scenario.getMachine(1), scenario.getMachine(2));
-    scenario.network.partition(
-        minority,
-        scenario.cluster.getNodes().stream()
-            .map(ClusterNode::getMachine)
-            .filter(machine -> !minority.contains(machine))
-            .toList());
+    cutOffBrokers(1, 2);
     scenario.runForMillis(2_000);
 
     assertThat(fetchRecords(2).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isFalse();
     assertThat(findLeader(scenario.client, 2, scenario.partition).isSuccess()).isFalse();
     moveAndDeleteFirstRecord(3, 4, 5);
-    assertKeepsNoClient();
+    assertKeepsNoClient(scenario.client);
   }
 
-  /** KafkaJS fails a whole Metadata response for it, and librdkafka stops reading its backlog. */
-  @Test
-  @ExpectedToFail("a controller outage with a crashed follower looks like a cut")
-  void namesLeaderToConnectedClientWithoutControllersAndOneFollower() {
-    assertThat(findLeader(scenario.client, 2, scenario.partition).isSuccess()).isTrue();
+  /** KafkaJS fails a whole Metadata or Fetch response, and librdkafka stops reading its backlog. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "librdkafka"})
+  void namesLeaderToConnectedClientWithoutControllersAndOneFollower(String softwareName) {
+    SimulatedClient client = createClient(softwareName);
+    assertThat(findLeader(client, 2, scenario.partition).isSuccess()).isTrue();
     scenario.getControllerMachines().forEach(SimulatedMachine::crash);
     scenario.getMachine(3).crash();
     scenario.runForMillis(3_000);
 
+    assertKeepsClient(client);
+    assertThat(scenario.getEventCount("protocol.closed_by_handler")).isZero();
+  }
+
+  /** Broker 3 alone could commit, if it had not lost the controllers too. */
+  @Test
+  void keepsClientsOnceFailedFollowerHasReportedTheOutage() {
+    new RecoveryScenario(scenario).configureTopic("min.insync.replicas", "1");
+    scenario.getControllerMachines().forEach(SimulatedMachine::losePower);
+    scenario.runForMillis(3_000);
+    scenario.getMachine(3).losePower();
+    scenario.runForMillis(3_000);
+
+    assertKeepsClient(scenario.client);
+  }
+
+  @Test
+  void keepsNoClientIfReplicasBeyondCutCanCommit() {
+    new RecoveryScenario(scenario).configureTopic("min.insync.replicas", "1");
+    scenario.produceValues("first", "second");
     assertThat(findLeader(scenario.client, 2, scenario.partition).isSuccess()).isTrue();
+    cutOffBrokers(1, 2, 4, 5);
+    scenario.runForMillis(2_000);
+
+    assertThat(findLeader(scenario.client, 2, scenario.partition).isSuccess()).isFalse();
+    assertKeepsNoClient(scenario.client);
   }
 
   /** KafkaJS asks another broker only if this one refuses its connection. */
   @Test
-  @ExpectedToFail("an isolated broker keeps its client ports open")
-  void acceptsNoConnectionWhileIsolated() {
+  void refusesReconnectionWhileIsolated() {
     scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
     scenario.waitForLeaderOtherThan(1);
     scenario.runForMillis(10_000);
-    SimulatedClient newClient = scenario.cluster.createClient(Duration.ofSeconds(3));
+    findLeader(createClient("apache-kafka-java"), 1, scenario.partition);
+    assertThat(isConnectionRefused()).isFalse();
 
-    assertThat(findLeader(newClient, 1, scenario.partition).error())
-        .isEqualTo(Errors.NETWORK_EXCEPTION);
+    for (int round = 0; round < 2; round++) {
+      assertThat(findLeader(createClient(""), 1, scenario.partition).isSuccess()).isFalse();
+      scenario.runForMillis(9_000);
+      assertThat(isConnectionRefused()).isTrue();
+      scenario.runForMillis(1_200);
+      assertThat(isConnectionRefused()).isFalse();
+    }
+
+    findLeader(createClient(""), 1, scenario.partition);
+    scenario.network.heal();
+    scenario.cluster.waitUntil("broker 1 is unfenced", () -> !scenario.cluster.isFenced(1));
+    scenario.runForMillis(200);
+    assertThat(isConnectionRefused()).isFalse();
+  }
+
+  @Test
+  void acceptsConnectionsWhileIsolatedBrokerLeadsHealthyPartition() {
+    scenario.cluster.createPartition("unreplicated", List.of(1));
+    scenario.runForMillis(1_000);
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
+    scenario.runForMillis(3_000);
+
+    assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isFalse();
+    assertThat(isConnectionRefused()).isFalse();
   }
 
   @Test
@@ -81,9 +123,11 @@ class UnconfirmedLeaderTest {
     scenario.network.heal();
     scenario.network.partition(List.of(scenario.getMachine(1)), scenario.getControllerMachines());
 
+    // The broker would refuse the connections of a client that may not ask elsewhere.
+    SimulatedClient client = createClient("librdkafka");
     for (int second = 0; second < 5; second++) {
       scenario.runForMillis(1_000);
-      assertKeepsNoClient();
+      assertKeepsNoClient(client);
     }
   }
 
@@ -98,7 +142,8 @@ class UnconfirmedLeaderTest {
     SimulatedClient newClient = scenario.cluster.createClient(Duration.ofSeconds(3));
     assertThat(findLeader(newClient, 2, scenario.partition).getResult().brokerId()).isEqualTo(1);
     assertThat(fetchRecords(0).getResult()).hasSize(2);
-    assertThat(fetchRecords(2).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(fetchRecords(createClient("apache-kafka-java"), 2).error())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(findLeader(scenario.client, 1, healthy).getResult().brokerId()).isEqualTo(1);
     assertThat(readStartOffset(healthy).getResult()).isZero();
 
@@ -107,7 +152,6 @@ class UnconfirmedLeaderTest {
     scenario.produceValues("third");
   }
 
-  /** kcat exits when it has no connection left. */
   @Test
   void keepsConnectionThatUsesHealthyPartitionOfAffectedTopic() {
     var topic =
@@ -123,7 +167,7 @@ class UnconfirmedLeaderTest {
     scenario.getControllerMachines().forEach(SimulatedMachine::crash);
     scenario.getMachine(3).pause();
     scenario.runForMillis(3_000);
-    SimulatedClient client = scenario.cluster.createClient(Duration.ofSeconds(3));
+    SimulatedClient client = createClient("apache-kafka-java");
 
     for (int round = 0; round < 5; round++) {
       assertThat(findLeader(client, 1, partitions.getLast()).error())
@@ -150,7 +194,7 @@ class UnconfirmedLeaderTest {
     scenario.getControllerMachines().forEach(SimulatedMachine::crash);
     scenario.getMachine(3).pause();
     scenario.runForMillis(3_000);
-    assertThat(fetchRecords(51).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(readStartOffset(scenario.partition).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
 
     assertThat(fetchRecords(0).getResult()).isNotEmpty();
   }
@@ -219,16 +263,50 @@ class UnconfirmedLeaderTest {
     assertThat(scenario.startProduce(1, "second").waitForResult().error()).isEqualTo(Errors.NONE);
   }
 
-  private void assertKeepsNoClient() {
-    assertThat(readStartOffset(scenario.partition).error())
-        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
-    assertThat(fetchRecords(2).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  private SimulatedClient createClient(String softwareName) {
+    SimulatedClient client = scenario.cluster.createClient(Duration.ofSeconds(3));
+    if (!softwareName.isEmpty()) {
+      client.announceSoftware(softwareName, "1");
+    }
+    return client;
+  }
+
+  private void cutOffBrokers(int... brokerIds) {
+    List<SimulatedMachine> machines =
+        Arrays.stream(brokerIds).mapToObj(scenario::getMachine).toList();
+    scenario.network.partition(
+        machines,
+        scenario.cluster.getNodes().stream()
+            .map(ClusterNode::getMachine)
+            .filter(machine -> !machines.contains(machine))
+            .toList());
+  }
+
+  /** Broker 1 answers a Fetch on every connection that it accepts. */
+  private boolean isConnectionRefused() {
+    return fetchRecords(createClient(""), 0).error() == Errors.NETWORK_EXCEPTION;
+  }
+
+  /** Requires an empty partition. */
+  private void assertKeepsClient(SimulatedClient client) {
+    for (int brokerId : List.of(1, 2, 1, 2)) {
+      assertThat(findLeader(client, brokerId, scenario.partition).getResult().brokerId()).isOne();
+    }
+    assertThat(fetchRecords(client, 0).getResult()).isEmpty();
     assertThat(scenario.startProduce(1, "refused").waitForResult().error())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
-    assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isFalse();
+  }
+
+  private void assertKeepsNoClient(SimulatedClient client) {
+    assertThat(readStartOffset(scenario.partition).error())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(fetchRecords(client, 2).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(scenario.startProduce(1, "refused").waitForResult().error())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(findLeader(client, 1, scenario.partition).isSuccess()).isFalse();
     scenario.runForMillis(10);
     // The broker has closed that connection, so this is the first request of another.
-    assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isFalse();
+    assertThat(findLeader(client, 1, scenario.partition).isSuccess()).isFalse();
     scenario.runForMillis(10);
   }
 
@@ -260,9 +338,13 @@ class UnconfirmedLeaderTest {
   }
 
   private Outcome<List<StoredRecord>> fetchRecords(long fetchOffset) {
+    return fetchRecords(scenario.client, fetchOffset);
+  }
+
+  private Outcome<List<StoredRecord>> fetchRecords(SimulatedClient client, long fetchOffset) {
     return scenario.callClient(
         callback ->
-            scenario.client.fetchRecords(
+            client.fetchRecords(
                 1, scenario.partition, -1, fetchOffset, 1 << 20, callback));
   }
 
