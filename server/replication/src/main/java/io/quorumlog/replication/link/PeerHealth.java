@@ -35,7 +35,6 @@ public final class PeerHealth {
   private final ReplicationConfig config;
   private final Peers peers;
   private final Peer peer;
-  private final PeerLag lag;
 
   /** How long the peer has recently taken to make progress on the frames that it was sent. */
   private final AdaptiveTimeout delays = new AdaptiveTimeout();
@@ -48,6 +47,8 @@ public final class PeerHealth {
   private long lastProgressNanos;
   private State state = State.RESPONSIVE;
   private boolean isLost;
+  private boolean isBehind;
+  private long lastLagNanos;
 
   /** When the peer last reported a reachable controller quorum, unless it has denied it since. */
   private long quorumReportNanos = PauseAwareClock.NEVER;
@@ -61,7 +62,6 @@ public final class PeerHealth {
     this.config = environment.config();
     this.peers = peers;
     this.peer = peer;
-    this.lag = new PeerLag(config, clock);
     // The peer may not know yet that it shares a partition with this broker.
     this.silenceStartNanos = clock.getNanos() + config.getSetupTimeoutNanos();
     this.lastFrameLoopNanos = loop.getNanos();
@@ -81,8 +81,12 @@ public final class PeerHealth {
     return isLost;
   }
 
-  public PeerLag.State getLag() {
-    return lag.getState();
+  /**
+   * Returns whether a live frame has been unacknowledged for the setup timeout, now or within the
+   * last such timeout. Writes that waited for the peer would stall until it has caught up.
+   */
+  public boolean isBehind() {
+    return isBehind;
   }
 
   /** Returns whether the peer has a link, on which no frame is overdue. */
@@ -200,12 +204,13 @@ public final class PeerHealth {
   }
 
   /**
-   * Applies the timeouts, and returns whether the state, {@link #isLost} or {@link #getLag} has
+   * Applies the timeouts, and returns whether the state, {@link #isLost} or {@link #isBehind} has
    * changed.
    */
   boolean updateState() {
     State previousState = state;
     boolean wasLost = isLost;
+    boolean wasBehind = isBehind;
     state = computeState();
     if (state != previousState) {
       LOG.info(
@@ -220,8 +225,18 @@ public final class PeerHealth {
       lastProgressNanos = clock.getNanos();
     }
     isLost = clock.hasElapsed(lastProgressNanos, config.maxLagNanos());
-    boolean hasLagChanged = lag.updateState(peer.getLink(), peer.isSlow());
-    return state != previousState || isLost != wasLost || hasLagChanged;
+    updateLag();
+    return state != previousState || isLost != wasLost || isBehind != wasBehind;
+  }
+
+  private void updateLag() {
+    PeerLink link = peer.getLink();
+    if (link != null && link.getPushStream().hasFrameOlderThan(config.getSetupTimeoutNanos())) {
+      lastLagNanos = clock.getNanos();
+      isBehind = true;
+    } else if (link == null || clock.hasElapsed(lastLagNanos, config.getSetupTimeoutNanos())) {
+      isBehind = false;
+    }
   }
 
   private State computeState() {

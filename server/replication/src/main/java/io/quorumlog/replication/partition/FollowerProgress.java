@@ -7,7 +7,6 @@ import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.isr.Follower;
 import io.quorumlog.replication.link.ControlMessage;
 import io.quorumlog.replication.link.Peer;
-import io.quorumlog.replication.link.PeerLag;
 import io.quorumlog.replication.link.PeerLink;
 import io.quorumlog.replication.link.PeerReplica;
 import io.quorumlog.runtime.PauseAwareClock;
@@ -32,7 +31,7 @@ final class FollowerProgress implements Follower, PeerReplica {
   /**
    * Whether the high watermark waits for this follower although it is outside the ISR. Otherwise a
    * follower that always acknowledges last would never reach the high watermark of a busy
-   * partition, and a slow one could fall too far behind to replace a failed member.
+   * partition.
    */
   private boolean isAwaited;
 
@@ -460,11 +459,8 @@ final class FollowerProgress implements Follower, PeerReplica {
     isAwaited =
         !isInMaximalIsr()
             && session != null
-            && isHealthy()
-            && (isSlowAndSpare()
-                ? peer.getHealth().getLag() == PeerLag.State.FALLING_BEHIND
-                : !isBehindAndSpare()
-                    && session.getSentOffset() >= leader.getLog().getHighWatermark());
+            && isCandidate()
+            && session.getSentOffset() >= leader.getLog().getHighWatermark();
   }
 
   private boolean isSlowAndSpare() {
@@ -475,13 +471,13 @@ final class FollowerProgress implements Follower, PeerReplica {
    * Returns whether writes that no ISR member delays as much would stall if the follower joined.
    */
   private boolean isBehindAndSpare() {
-    return peer.getHealth().getLag() != PeerLag.State.CLOSE
+    return peer.getHealth().isBehind()
         && isSpare()
         && leader.getFollowers().stream()
             .noneMatch(
                 follower ->
                     follower.isElectable()
-                        && follower.getPeer().getHealth().getLag() != PeerLag.State.CLOSE);
+                        && follower.getPeer().getHealth().isBehind());
   }
 
   /** A reassignment ends only once the replicas that it adds are in the ISR. */

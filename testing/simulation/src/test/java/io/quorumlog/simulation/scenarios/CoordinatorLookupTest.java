@@ -71,6 +71,24 @@ class CoordinatorLookupTest {
         .isEqualTo(expectedError);
   }
 
+  /** kafka-go asks the first bootstrap broker that accepts a connection, every 5 s. */
+  @Test
+  void refusesNextConnectionOfClientThatMayAskNobodyElse() {
+    int brokerId = scenario.cluster.getCoordinatorId(GROUP_ID);
+    scenario.cluster.isolateNode(scenario.cluster.getBroker(brokerId));
+    scenario.runForMillis(8000);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      var requests =
+          new OffsetRequests(scenario.cluster.createClient(Duration.ofSeconds(5)), brokerId);
+      scenario.<Leader>callClient(callback -> requests.findCoordinator(GROUP_ID, callback));
+      scenario.runForMillis(5000);
+    }
+
+    assertThat(scenario.getEventCount("protocol.closed_by_handler")).isOne();
+    assertThat(scenario.getEventCount("broker.client_ports_suspended")).isOne();
+  }
+
   @Test
   @ExpectedToFail(
       "librdkafka's admin client crashes at the error, and no broker forwards the request")

@@ -180,11 +180,13 @@ class SlowMachineTest {
 
   /** A window of 4 KiB in each round trip is far less than the producer could write. */
   @Test
-  void keepsSlowFollowerCloseToHighWatermark() {
+  void delaysNoWriteForSlowFollowerAndReadmitsItAfterCatchUp() {
     var limited =
         new Scenario(
             Scenario.createBuilder()
                 .brokerCount(6)
+                .setting("log.wal.file.bytes", 4 << 20)
+                .setting("log.checkpoint.bytes", 4 << 20)
                 .setting("replica.window.bytes", 4096)
                 .setting("replica.chunk.bytes", 512));
     limited.runForMillis(7000);
@@ -192,12 +194,18 @@ class SlowMachineTest {
     limited.waitForIsr(1, 3);
 
     for (String value : Scenario.createValues("value", 2000)) {
+      long startNanos = limited.simulator.getNanos();
       limited.produceValues(value);
-      assertThat(limited.getLog(1).getHighWatermark() - limited.getLog(2).getEndOffset())
-          .isLessThan(200);
+      assertThat(Duration.ofNanos(limited.simulator.getNanos() - startNanos))
+          .isLessThan(Duration.ofMillis(20));
     }
+    assertThat(limited.getLog(1).getHighWatermark() - limited.getLog(2).getEndOffset())
+        .isGreaterThan(200);
 
-    assertThat(limited.getState().isInSync(2)).isFalse();
+    limited.crashAndFence(3);
+    limited.waitForIsr(1, 2);
+    limited.runForMillis(10);
+    limited.produceValues("after");
   }
 
   @Test
