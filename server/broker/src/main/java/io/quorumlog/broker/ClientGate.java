@@ -1,13 +1,12 @@
 package io.quorumlog.broker;
 
-import java.util.concurrent.TimeUnit;
-import io.quorumlog.common.StartupException;
-import io.quorumlog.common.Timing;
-import io.quorumlog.common.LogThrottle;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.LogThrottle;
 import io.quorumlog.common.NodeEvent;
+import io.quorumlog.common.StartupException;
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.controllerclient.ControllerSession;
@@ -20,6 +19,7 @@ import io.quorumlog.runtime.Connection;
 import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

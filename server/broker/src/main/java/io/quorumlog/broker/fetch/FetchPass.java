@@ -423,7 +423,9 @@ final class FetchPass {
             partition.getVisibleEndOffset(log),
             limitBytes,
             fetch.getStoreWaiter());
-    if (records == null && !leader.isLeader() && leaders.isWithheld(leader, context.getClientBehavior())) {
+    if (records == null
+        && !leader.isLeader()
+        && leaders.isWithheld(leader, context.getClientBehavior())) {
       // The load continues. An empty response would keep the client from a successor.
       addError(partition, Errors.NOT_LEADER_OR_FOLLOWER, null);
       return false;

@@ -1,10 +1,10 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
+import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.LogSlice;
@@ -82,7 +82,8 @@ final class SessionPartition implements Replica.Listener {
    * Returns the replica if it can serve the epoch and offset that the client expects. It is looked
    * up only after a change.
    */
-  @Nullable Replica findReplica(LeaderLookup leaders, boolean allowsFollower, ClientBehavior client) {
+  @Nullable Replica findReplica(
+      LeaderLookup leaders, boolean allowsFollower, ClientBehavior client) {
     if (replica != null
         && (LeaderLookup.isLeaderInEpoch(replica, currentLeaderEpoch)
             || (allowsFollower

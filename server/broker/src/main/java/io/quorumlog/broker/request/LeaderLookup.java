@@ -1,9 +1,5 @@
 package io.quorumlog.broker.request;
 
-import java.util.UUID;
-import java.util.Map;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Timing;
 import io.quorumlog.controllerclient.ControllerSession;
@@ -12,10 +8,14 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.quorumlog.replication.manager;
 
-import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.Peers;

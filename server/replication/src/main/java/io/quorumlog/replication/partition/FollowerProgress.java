@@ -475,9 +475,7 @@ final class FollowerProgress implements Follower, PeerReplica {
         && isSpare()
         && leader.getFollowers().stream()
             .noneMatch(
-                follower ->
-                    follower.isElectable()
-                        && follower.getPeer().getHealth().isBehind());
+                follower -> follower.isElectable() && follower.getPeer().getHealth().isBehind());
   }
 
   /** A reassignment ends only once the replicas that it adds are in the ISR. */

@@ -194,7 +194,8 @@ class UnconfirmedLeaderTest {
     scenario.getControllerMachines().forEach(SimulatedMachine::crash);
     scenario.getMachine(3).pause();
     scenario.runForMillis(3_000);
-    assertThat(readStartOffset(scenario.partition).error()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(readStartOffset(scenario.partition).error())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
 
     assertThat(fetchRecords(0).getResult()).isNotEmpty();
   }
@@ -343,9 +344,7 @@ class UnconfirmedLeaderTest {
 
   private Outcome<List<StoredRecord>> fetchRecords(SimulatedClient client, long fetchOffset) {
     return scenario.callClient(
-        callback ->
-            client.fetchRecords(
-                1, scenario.partition, -1, fetchOffset, 1 << 20, callback));
+        callback -> client.fetchRecords(1, scenario.partition, -1, fetchOffset, 1 << 20, callback));
   }
 
   private Outcome<Long> readStartOffset(TopicPartition partition) {
