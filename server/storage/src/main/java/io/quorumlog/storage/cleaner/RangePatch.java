@@ -34,6 +34,12 @@ public record RangePatch(
    * batches with the same offset and leader epoch are copies of each other.
    */
   public static ByteBuf selectMatchingBatches(LogState log, long fromOffset, ByteBuf batches) {
+    return selectMatchingBatches(log, fromOffset, log.getCheckpointedOffset(), batches);
+  }
+
+  /** Returns the leading {@code batches} that belong to {@code log} below {@code toOffset}. */
+  public static ByteBuf selectMatchingBatches(
+      LogState log, long fromOffset, long toOffset, ByteBuf batches) {
     long offset = fromOffset;
     int index = 0;
     while (batches.writerIndex() - index >= BatchHeader.SIZE_BYTES) {
@@ -44,7 +50,7 @@ public record RangePatch(
           || batches.getInt(index + BatchHeader.CRC) != BatchHeader.computeChecksum(batches, index)
           || (index > 0 && batches.getLong(index + BatchHeader.BASE_OFFSET) < offset)
           || endOffset <= offset
-          || endOffset > log.getCheckpointedOffset()
+          || endOffset > toOffset
           || batches.getInt(index + BatchHeader.LEADER_EPOCH)
               != log.epochs.findEpochOfOffset(endOffset - 1)) {
         break;

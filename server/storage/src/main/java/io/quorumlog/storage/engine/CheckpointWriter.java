@@ -120,6 +120,7 @@ final class CheckpointWriter {
   private final int maxFileNumber;
   private final ManifestWriter manifestWriter;
   private WalBuffer.@Nullable Snapshot walCache;
+  private Map<Long, ByteBuffer> tailCopiesByPosition = Map.of();
   private SegmentSet segmentSet;
   private ProducerFileSet producerFiles;
 
@@ -173,6 +174,11 @@ final class CheckpointWriter {
    */
   void attachWal(WalBuffer.Snapshot walCache) {
     this.walCache = walCache;
+  }
+
+  /** See {@link TailPatch#batchesByPosition}. */
+  void setTailCopies(Map<Long, ByteBuffer> batchesByPosition) {
+    tailCopiesByPosition = batchesByPosition;
   }
 
   StoreState getState() {
@@ -594,6 +600,11 @@ final class CheckpointWriter {
       file.truncate(0);
       FrameWriter writer = new FrameWriter(disk, window.slice(0, halfBytes), file, -number, 0);
       for (TailBatch batch : batches) {
+        ByteBuffer copy = tailCopiesByPosition.get(batch.position());
+        if (copy != null) {
+          tailFrames.add(writer.addFrame(batch.position(), List.of(copy)));
+          continue;
+        }
         try {
           List<ByteBuffer> pieces =
               reader.readPieces(

@@ -28,9 +28,11 @@ import io.quorumlog.storage.wal.WalFrame;
 import io.quorumlog.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +174,9 @@ final class Checkpointer {
   /** Each learns whether the next checkpoint has published the cleaner's changes. */
   private final List<Consumer<Boolean>> nextCheckpointCallbacks = new ArrayList<>();
 
+  /** The batches of the {@link TailPatch}es that the next checkpoint writes. */
+  private final Map<Long, ByteBuffer> tailCopiesByPosition = new HashMap<>();
+
   private @Nullable Timer timer;
   private boolean isEarlyCheckpointScheduled;
 
@@ -295,9 +300,7 @@ final class Checkpointer {
         },
         isApplied -> {
           if (isApplied) {
-            hasCleanerChanges = true;
-            nextCheckpointCallbacks.add(callback);
-            requestCheckpoint();
+            publishPatch(callback);
           } else {
             callback.accept(false);
           }
@@ -306,6 +309,18 @@ final class Checkpointer {
           LOG.warn("Cannot patch partition {}: {}", patch.partitionId(), error.toString());
           callback.accept(false);
         });
+  }
+
+  /** Reports whether the checkpoint that writes {@code patch} has succeeded. */
+  void applyTailPatch(TailPatch patch, Consumer<Boolean> callback) {
+    tailCopiesByPosition.putAll(patch.batchesByPosition());
+    publishPatch(callback);
+  }
+
+  private void publishPatch(Consumer<Boolean> callback) {
+    hasCleanerChanges = true;
+    nextCheckpointCallbacks.add(callback);
+    requestCheckpoint();
   }
 
   void countAppendedBatch(long position) {
@@ -462,8 +477,11 @@ final class Checkpointer {
     snapshot = null;
     RetentionSource source = retentionSource;
     WalBuffer.Snapshot walCache = wal.getBuffer().createSnapshot();
+    Map<Long, ByteBuffer> tailCopies = Map.copyOf(tailCopiesByPosition);
+    tailCopiesByPosition.clear();
     return () -> {
       CheckpointWriter current = getWriter();
+      current.setTailCopies(tailCopies);
       current.attachWal(walCache);
       current.getState().retentionSource = source;
       CheckpointWriter.Result result;
@@ -480,6 +498,7 @@ final class Checkpointer {
       } finally {
         // The source may refer to a large object that the event loop replaces.
         current.getState().retentionSource = RetentionSource.UNKNOWN;
+        current.setTailCopies(Map.of());
       }
       if (cleaner == null) {
         cleaner = createCleaner(current);
@@ -527,6 +546,7 @@ final class Checkpointer {
     reportOutcome(callbacks, false);
     reportOutcome(nextCheckpointCallbacks, false);
     nextCheckpointCallbacks.clear();
+    tailCopiesByPosition.clear();
     phase = Phase.AWAITING_RETRY;
     if (isDiskFull) {
       listener.handleFullDisk();

@@ -547,8 +547,17 @@ final class WalPartitionLog implements PartitionLog {
           .applyPatch(patch, isApplied -> callback.accept(isApplied ? endOffset : fromOffset));
       return;
     }
+    TailPatch tailPatch = TailPatch.selectBatches(state, fromOffset, batches.slice(), sourceHorizon);
+    if (tailPatch.endOffset() > fromOffset) {
+      store
+          .getCheckpointer()
+          .applyTailPatch(
+              tailPatch,
+              isApplied -> callback.accept(isApplied ? tailPatch.endOffset() : fromOffset));
+      return;
+    }
     if (batches.isReadable() && state.getCheckpointedOffset() < state.highWatermark) {
-      // Only batches in segments can be replaced, so a later attempt may succeed.
+      // Committed batches are replaced only in segments, so a later attempt may succeed.
       store.getCheckpointer().requestCheckpoint();
     }
     callback.accept(fromOffset);

@@ -212,6 +212,40 @@ class DamageIsolationTest {
   }
 
   @Test
+  void patchesUncommittedBatchDurablyWithoutCommittingIt() {
+    List<TestBatch> batches = harness.appendSynced(0, 3, 100);
+    harness.waitForCheckpoint();
+    harness.disk.flipBit(harness.listPaths(FileNames.TAIL_PREFIX).getFirst(), 600);
+    harness.restartAfterPowerLoss();
+    PartitionLog log = harness.openLog(0);
+
+    assertThat(patchBatch(log, 1, TestBatch.createPlain(1, 1, 100), 0, 0)).as("epoch").isOne();
+    assertThat(patchBatch(log, 1, TestBatch.createPlain(1, 0, 99), 0, 0)).as("size").isOne();
+    assertThat(patchBatch(log, 1, batches.get(2), 0, 0)).as("offset").isOne();
+    assertThat(patchBatch(log, 1, batches.get(1), 2, 0)).as("sourceHorizon").isOne();
+    assertThat(patchBatch(log, 1, batches.get(1), 0, 0)).isEqualTo(2);
+
+    harness.restartAfterPowerLoss();
+    assertThat(harness.openLog(0).getHighWatermark()).isZero();
+    harness.assertContents(0, batches);
+  }
+
+  @Test
+  void ignoresPatchOfTruncatedBatch() {
+    List<TestBatch> batches = new ArrayList<>(harness.appendSynced(0, 2, 100));
+    PartitionLog log = harness.openLog(0);
+
+    log.patchRange(1, batches.get(1).encode(), 0, 0, _ -> {});
+    log.truncateTo(1);
+    batches.set(1, TestBatch.createPlain(1, 1, 100));
+    log.appendBatches(batches.get(1).encode());
+    harness.waitForCheckpoint();
+
+    harness.restartAfterPowerLoss();
+    harness.assertContents(0, batches);
+  }
+
+  @Test
   void checkpointKeepsNeighborsOfDamagedBatch() {
     harness.appendSynced(0, 3, 100);
     harness.waitForCheckpoint();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All replicas crash, and each has another damaged batch in its open segment. */
 class DamagedTailsTest {
@@ -25,7 +24,6 @@ class DamagedTailsTest {
   }
 
   @Test
-  @ExpectedToFail("only checkpointed batches are patched, and a checkpoint needs a high watermark")
   void mergesBatchesAboveStoredHighWatermarks() {
     restartWithDamagedBatches(/* idleMillis= */ 0);
 
