@@ -48,6 +48,6 @@ The ranges replace `unreadableEndOffset` and the follower's `damagedLeaderEpoch`
 ## Not done
 
 - Below its own tombstone horizon, a log takes nothing from a source with a [lower one](bugs/range-repair-across-tombstone-horizons.md).
-- Only checkpointed batches are patched. A damaged batch that never commits ends with the leader's resignation.
+- An uncommitted batch is [patched](bugs/damaged-tails-are-not-merged.md) only if another replica has it. Otherwise the leader resigns.
 - The time that ranges save on large logs was not measured.
 - The seeded runs corrupt one broker only, so merging is covered by `RangeRepairTest` and not by them.

@@ -1,4 +1,4 @@
-# Damaged batches above the stored high watermarks are not merged (open)
+# Damaged batches above the stored high watermarks were not merged
 
 **Found by** a model-run test on real processes, and reproduced in the simulator.
 
@@ -6,6 +6,11 @@
 
 **Cause.** `RangePatch` accepts only checkpointed batches, and a checkpoint takes only those below the high watermark. That rises only after an election, for which `RecoveryRule` needs an undamaged log.
 
-**Fix.** None has been attempted, for lack of time. The candidate is to patch a batch of the tail too, if its offset and leader epoch match.
+**Fix.** A `TailPatch` holds another replica's copies of uncommitted batches with the same offsets, leader epochs and sizes. The next checkpoint writes them to its tail file under the WAL positions of the originals.
+No index, format or message changes, and a copy of a batch that was truncated meanwhile finds no position.
 
-**Test.** `DamagedTailsTest.mergesBatchesAboveStoredHighWatermarks`, expected to fail. Its control passes.
+**Rejected, not built.** Truncating the log and appending the copies would drop the later batches for a moment, which may be the only readable ones. Adopting a peer's high watermark does not help, since none has stored it.
+
+**Cost.** One checkpoint for each patch, as for committed batches.
+
+**Test.** `DamagedTailsTest.mergesBatchesAboveStoredHighWatermarks`; in `DamageIsolationTest`, `patchesUncommittedBatchDurablyWithoutCommittingIt` and `ignoresPatchOfTruncatedBatch`.

@@ -547,7 +547,8 @@ final class WalPartitionLog implements PartitionLog {
           .applyPatch(patch, isApplied -> callback.accept(isApplied ? endOffset : fromOffset));
       return;
     }
-    TailPatch tailPatch = TailPatch.selectBatches(state, fromOffset, batches.slice(), sourceHorizon);
+    TailPatch tailPatch =
+        TailPatch.selectBatches(state, fromOffset, batches.slice(), sourceHorizon);
     if (tailPatch.endOffset() > fromOffset) {
       store
           .getCheckpointer()
