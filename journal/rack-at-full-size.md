@@ -68,6 +68,21 @@ So the shorter tick has spent what the compiler saved. In the 25 s after a rack'
 **The cold stall recurred** in the first run of 0.8.0: 23 s on one topic. Its cell had a broker on the machine whose loops waited most, five times as long as they ran, while the optimizing compiler used three quarters as much as they did.
 No task took long, and only that generator's machine counted TCP window probes. So a cold broker probably could not keep up with its input. That fits the 34 s of 0.7.0, and is not proven. The balancer's first move came later.
 
+### Two suspects, one at a time
+
+The shorter ticks and the later optimization were each undone by a temporary switch, on a quiet AMD EPYC machine with 32 cores. Four clusters of 19edbe5e ran at once with the same seed, each on 8 cores with its controllers and generator, which were 86 to 97% busy.
+That was repeated six times, with the variants on random cores: `bench -w standard --warmup 25 --duration 8 --with leanShare=0.9 --faults kill-broker,kill-rack --repeat 2 --outage-ms 8000`. A cell has the median and the range of the runs' longer stall.
+
+| Build | A crash | A rack's loss | Its return | Runs that ended `OVERLOADED` |
+|---|---|---|---|---|
+| As built | 624 (533 to 912) | 875 (536 to 1,187) | 612 (364 to 2,034) | 0 |
+| The former ticks | 561 (463 to 881) | 676 (629 to 891) | 670 (526 to 1,476) | 0 |
+| The former compilation thresholds | 816 (499 to 902) | 984 (543 to 1,392) | 1,075 (568 to 1,346) | 3 |
+| Both | 622 (371 to 1,136) | 1,010 (678 to 1,551) | 742 (529 to 1,315) | 3 |
+
+**Wrong guess: that failover code suffers in C1.** The former thresholds are worse in every column. The former ticks may shorten a stall by a tenth or a fifth, within the ranges, and raise the median p50 from 32 to 40.
+Neither explains a factor of three, so both changes stay. No live broker was fenced. This machine has no steal time, so the third suspect is untested, and so is any effect that needs it.
+
 ### Scheduler settings
 
 One run of 02a435af changed them on all machines, in 16 steps of 10 s in mixed order. Cells are the median generator's.
