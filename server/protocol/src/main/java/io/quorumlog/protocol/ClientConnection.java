@@ -90,6 +90,12 @@ final class ClientConnection implements ConnectionHandler {
 
   private int idleSweepCount;
 
+  /** The position of the last response whose wait for memory has ended without an admission. */
+  ResponseAdmission.@Nullable QueuePosition responsePosition;
+
+  /** The reservation of the last response that the transport has got, until that is written. */
+  private ResponseAdmission.@Nullable Reservation sentReservation;
+
   ClientConnection(
       KafkaServer server,
       Connection transport,
@@ -229,6 +235,9 @@ final class ClientConnection implements ConnectionHandler {
 
   @Override
   public void handleBufferChange() {
+    if (sentReservation != null && transport.isWritable() && transport.getUnsentBytes() == 0) {
+      replaceSentReservation(null);
+    }
     memoryAccount.updateHeldBytes();
     updateReadEnabled();
   }
@@ -325,6 +334,22 @@ final class ClientConnection implements ConnectionHandler {
 
   int getResponseAllowanceBytes() {
     return memoryAccount.getResponseAllowanceBytes();
+  }
+
+  ResponseAdmission getResponseAdmission() {
+    return server.getResponseAdmission();
+  }
+
+  /** Returns a number that changes while the client reads its responses. */
+  long getOutputPosition() {
+    return transport.getWrittenChunkBytes() - transport.getUnsentBytes();
+  }
+
+  private void replaceSentReservation(ResponseAdmission.@Nullable Reservation reservation) {
+    if (sentReservation != null) {
+      sentReservation.release();
+    }
+    sentReservation = reservation;
   }
 
   ByteBuf allocateBuffer() {
@@ -427,6 +452,7 @@ final class ClientConnection implements ConnectionHandler {
       }
       inFlightRequestBytes -= inFlightRequests.removeFirst().heapBytes;
       server.getAdmission().releaseRequest(oldest);
+      replaceSentReservation(oldest.reservation);
       if (oldest.isUnrepeatable && --unrepeatableCount == 0) {
         transport.allowReset();
       }
@@ -500,6 +526,7 @@ final class ClientConnection implements ConnectionHandler {
       inFlightRequests.forEach(ClientRequest::handleDisconnect);
       inFlightRequests.forEach(server.getAdmission()::releaseRequest);
       inFlightRequests.clear();
+      replaceSentReservation(null);
       order.discardFrames();
       coordinatorWait.cancel();
       cancelProbe();

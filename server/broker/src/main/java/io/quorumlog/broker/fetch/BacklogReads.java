@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import java.util.function.IntPredicate;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.BufferSizes;
 import io.quorumlog.runtime.DiskReadBudget;
@@ -102,6 +103,7 @@ final class BacklogReads {
   private final Map<PartitionKey, Target> targetsByKey = new LinkedHashMap<>();
   private final ArrayDeque<Target> waitingTargets;
   private final int maxResponseBytes;
+  private final IntPredicate admitsResponse;
   private final Runnable onComplete;
   private int reservationBytes;
   private int runningReadCount;
@@ -120,13 +122,16 @@ final class BacklogReads {
 
   /**
    * {@code onComplete} runs in a task after {@link #start}, unless {@link #close} is called first.
+   * A first batch above the limits is read only if {@code admitsResponse} accepts its size.
    */
   BacklogReads(
       EventLoop loop,
       DiskReadBudget budget,
       List<Target> targets,
       int maxBytes,
+      IntPredicate admitsResponse,
       Runnable onComplete) {
+    this.admitsResponse = admitsResponse;
     this.loop = loop;
     this.budget = budget;
     this.onComplete = onComplete;
@@ -216,8 +221,10 @@ final class BacklogReads {
     if (blocked == null) {
       readAhead();
       onComplete.run();
-    } else {
+    } else if (admitsResponse.test(blocked.nextBatchBytes)) {
       readOversizedBatch(blocked);
+    } else {
+      onComplete.run();
     }
   }
 

@@ -399,10 +399,7 @@ final class FetchPass {
       partition.subscribe();
       return true;
     }
-    // Only the first batch of a response may exceed the limits (KIP-74).
-    if (recordBytes > 0 && records.getSizeBytes() > limitBytes) {
-      hasOmittedPartitions = true;
-      urgent = true;
+    if (!admitRecords(records, limitBytes)) {
       return true;
     }
     urgent |= records.getEndOffset() < endOffset;
@@ -411,6 +408,22 @@ final class FetchPass {
         backlogRead == null ? records.getSizeBytes() - records.estimateSharedCacheBytes() : 0;
     results.add(PartitionResult.ofRecords(partition, log, records));
     return false;
+  }
+
+  /**
+   * Returns whether the response takes {@code records}. Only its first batch may exceed the limits
+   * (KIP-74). If that needs reserved memory, the response does not wait for more records.
+   */
+  private boolean admitRecords(LogSlice records, int limitBytes) {
+    int sizeBytes = records.getSizeBytes();
+    if (sizeBytes <= limitBytes
+        || (recordBytes == 0 && sizeBytes <= context.getResponseAllowanceBytes())) {
+      return true;
+    }
+    urgent = true;
+    boolean isAdmitted = recordBytes == 0 && fetch.getLookups().checkResponseAdmitted(sizeBytes);
+    hasOmittedPartitions |= !isAdmitted;
+    return isAdmitted;
   }
 
   /** Like {@link #readRecords}. The response does not wait for the store, which may be down. */
@@ -434,8 +447,7 @@ final class FetchPass {
       return true;
     }
     urgent = true;
-    if (recordBytes > 0 && records.getSizeBytes() > limitBytes) {
-      hasOmittedPartitions = true;
+    if (!admitRecords(records, limitBytes)) {
       return true;
     }
     recordBytes += records.getSizeBytes();

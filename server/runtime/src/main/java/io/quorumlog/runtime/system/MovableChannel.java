@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -51,6 +52,8 @@ final class MovableChannel extends ChannelDuplexHandler {
   /** The read buffers that another thread has passed to the owner, which has not taken them. */
   private final AtomicInteger queuedReadCount = new AtomicInteger();
 
+  private final AtomicLong writtenChunkBytes = new AtomicLong();
+
   private volatile boolean readRequested = true;
   private volatile boolean readQueueFull;
 
@@ -101,6 +104,10 @@ final class MovableChannel extends ChannelDuplexHandler {
     return queued == null ? 0 : queued.totalPendingWriteBytes();
   }
 
+  long getWrittenChunkBytes() {
+    return writtenChunkBytes.get();
+  }
+
   @Nullable String getPeerSubject() {
     return peerSubject;
   }
@@ -114,6 +121,7 @@ final class MovableChannel extends ChannelDuplexHandler {
    * Takes ownership of {@code output}, and calls {@code onWritten} once the socket has all of it.
    */
   void writeAndFlush(ByteBuf output, Runnable onWritten) {
+    writtenChunkBytes.addAndGet(output.readableBytes());
     channel
         .writeAndFlush(output)
         .addListener(
@@ -172,12 +180,13 @@ final class MovableChannel extends ChannelDuplexHandler {
       return;
     }
     ByteBuf chunk = frame.takeChunk(allocator);
-    for (int sizeBytes = chunk.readableBytes();
-        sizeBytes < BULK_WRITE_BYTES && !frame.isFinished();
-        sizeBytes += chunk.readableBytes()) {
+    int sizeBytes = chunk.readableBytes();
+    while (sizeBytes < BULK_WRITE_BYTES && !frame.isFinished()) {
       write(chunk);
       chunk = frame.takeChunk(allocator);
+      sizeBytes += chunk.readableBytes();
     }
+    writtenChunkBytes.addAndGet(sizeBytes);
     channel
         .writeAndFlush(chunk)
         .addListener(

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.scenarios;
 
+import org.apache.kafka.common.requests.FetchResponse;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Consumers of a backlog on one broker with small budgets. {@link BufferCheck} compares its buffers
@@ -114,25 +114,56 @@ class BacklogMemoryTest {
     readBacklog(LIMIT_BYTES);
   }
 
+  /** The first response stays unread, and the others wait for its memory. */
   @Test
-  @ExpectedToFail("each first batch displaces an earlier response")
-  void servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory() {
+  void servesSmallBatchesAtOnceWhileLargeOnesWait() {
     builder.setting("log.read.cache.bytes", 4 << 20);
-    writeBacklog(1, 900_000);
-    cluster.getBroker(1).getMachine().setSendDelay(Duration.ofMillis(200));
+    writeBacklog(1, 700_000, 100_000, 100_000, 100_000);
+    startUnreadFetches(6);
+    long startNanos = simulator.getNanos();
 
-    var fetches =
-        IntStream.range(0, 12)
-            .mapToObj(
-                _ ->
-                    startFetch(
-                        cluster.createClient(Duration.ofSeconds(10)), createFetch(0, LIMIT_BYTES)))
-            .toList();
-
-    for (var fetch : fetches) {
-      var result = fetch.waitForResult().getResult().responses().getFirst().partitions().getFirst();
-      assertThat(result.records().sizeInBytes()).isGreaterThan(900_000);
+    SimulatedClient consumer = cluster.createClient(Duration.ofSeconds(10));
+    for (int offset = 1; offset < recordCount; offset++) {
+      assertThat(fetchRecordBytes(consumer, offset)).isGreaterThan(100_000);
     }
+
+    assertThat(Duration.ofNanos(simulator.getNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(200));
+    assertThat(simulator.getEventCount("protocol.memory_limit")).isZero();
+  }
+
+  @Test
+  void waitsOnlyOnceForClientsThatDoNotReadLargeBatches() {
+    writeBacklog(1, repeatSize(4, 900_000));
+    startUnreadFetches(4);
+    long startNanos = simulator.getNanos();
+
+    SimulatedClient consumer = cluster.createClient(Duration.ofSeconds(10));
+    for (int offset = 0; offset < recordCount; ) {
+      offset += fetchRecordBytes(consumer, offset) > 0 ? 1 : 0;
+      assertThat(Duration.ofNanos(simulator.getNanos() - startNanos))
+          .isLessThan(Duration.ofSeconds(4));
+    }
+  }
+
+  /** Each consumer needs several requests, because its wait exceeds that of one. */
+  @Test
+  void servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory() {
+    writeBacklog(1, 900_000);
+    cluster.getBroker(1).getMachine().setSendDelay(Duration.ofMillis(300));
+    int[] recordCounts = new int[12];
+    long endNanos = simulator.getNanos() + Duration.ofSeconds(12).toNanos();
+
+    for (int index = 0; index < recordCounts.length; index++) {
+      int consumerIndex = index;
+      fetchUntil(
+          cluster.createClient(Duration.ofSeconds(10)),
+          endNanos,
+          () -> recordCounts[consumerIndex]++);
+    }
+    simulator.runFor(Duration.ofSeconds(14));
+
+    assertThat(Arrays.stream(recordCounts).min().orElseThrow()).isGreaterThanOrEqualTo(2);
     assertThat(simulator.getEventCount("protocol.memory_limit")).isZero();
   }
 
@@ -169,6 +200,42 @@ class BacklogMemoryTest {
     }
 
     assertThat(cluster.getBroker(1).getMachine().getLiveBufferBytes()).isGreaterThan(4 << 20);
+  }
+
+  private void startUnreadFetches(int clientCount) {
+    for (int index = 0; index < clientCount; index++) {
+      SimulatedClient stalled = cluster.createClient(Duration.ofSeconds(8));
+      stalled.stopReading(1);
+      startFetch(stalled, createFetch(0, LIMIT_BYTES));
+    }
+    simulator.runFor(Duration.ofMillis(300));
+  }
+
+  private int fetchRecordBytes(SimulatedClient consumer, long offset) {
+    return getRecordBytes(startFetch(consumer, createFetch(offset, 1)).waitForResult());
+  }
+
+  private void fetchUntil(SimulatedClient consumer, long endNanos, Runnable onRecords) {
+    consumer.sendRequest(
+        1,
+        createFetch(0, LIMIT_BYTES),
+        12,
+        FetchResponseData.class,
+        outcome -> {
+          if (getRecordBytes(outcome) > 0) {
+            onRecords.run();
+          }
+          if (simulator.getNanos() < endNanos) {
+            fetchUntil(consumer, endNanos, onRecords);
+          }
+        });
+  }
+
+  private static int getRecordBytes(Outcome<FetchResponseData> outcome) {
+    return outcome.getResult().responses().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .mapToInt(FetchResponse::recordsSize)
+        .sum();
   }
 
   private static int[] repeatSize(int count, int sizeBytes) {
