@@ -43,8 +43,6 @@ final class EvictionProofs {
    */
   private record Proof(long tombstoneHorizon, long readNanos) {}
 
-  private record ObjectContents(ObjectIndex index, byte[] bytes) {}
-
   private final TierEnvironment environment;
   private final StoreClient client;
   private final StoreOwnership ownership;
@@ -118,12 +116,11 @@ final class EvictionProofs {
     if (object == null) {
       return false;
     }
-    client.getRange(
+    var scan = new ObjectScan(
+        environment,
+        client,
         partition.getPrefix() + object.formatName(),
-        0,
-        object.getSizeBytes(),
-        bytes -> new ObjectContents(ObjectIndex.verifyObject(object, bytes), bytes),
-        contents -> handleContents(object, contents, callback),
+        object,
         failure -> {
           partition.handleReadFailure(object, failure);
           if (partition.isLeading()) {
@@ -131,6 +128,7 @@ final class EvictionProofs {
           }
           callback.accept(false);
         });
+    scan.readFirstPart(part -> handleFirstPart(object, scan, part, callback));
     return true;
   }
 
@@ -266,34 +264,45 @@ final class EvictionProofs {
         .orElse(null);
   }
 
-  private void handleContents(
-      RemoteObject object, ObjectContents contents, Consumer<Boolean> callback) {
+  private void handleFirstPart(
+      RemoteObject object, ObjectScan scan, ObjectScan.Part part, Consumer<Boolean> callback) {
     environment.runtime().countEvent("tier.object_read_back");
-    readFailureCount = 0;
-    long readNanos = environment.loop().getNanos();
-    if (!partition.isLeading() || object.endOffset() <= log.getStartOffset()) {
+    if (!isNeeded(object)) {
+      readFailureCount = 0;
       callback.accept(false);
     } else if (isEqual(object)) {
-      recordReadBack(object, readNanos);
-      callback.accept(true);
+      scan.verifyRemainingParts(
+          part,
+          () -> {
+            readFailureCount = 0;
+            boolean isProven = isNeeded(object) && isEqual(object);
+            if (isProven) {
+              recordReadBack(object, scan.getReadNanos());
+            }
+            callback.accept(isProven);
+          });
     } else {
       environment.runtime().countEvent("tier.object_compared");
       new ObjectComparison(
               partition,
               object,
-              contents.index,
-              contents.bytes,
+              scan,
               result -> {
+                readFailureCount = 0;
                 switch (result) {
-                  case EQUAL -> recordReadBack(object, readNanos);
+                  case EQUAL -> recordReadBack(object, scan.getReadNanos());
                   case COMPACTED_DIFFERENTLY -> recordOtherCompaction(object);
                   case DIFFERENT -> recordDifference(object);
                   case UNKNOWN -> {}
                 }
                 callback.accept(result != ObjectComparison.Result.UNKNOWN);
               })
-          .startComparison();
+          .comparePart(part);
     }
+  }
+
+  private boolean isNeeded(RemoteObject object) {
+    return partition.isLeading() && object.endOffset() > log.getStartOffset();
   }
 
   private void recordReadBack(RemoteObject object, long readNanos) {

@@ -34,52 +34,66 @@ final class ObjectComparison {
   private final TieredPartition partition;
   private final PartitionLog log;
   private final RemoteObject object;
-  private final ObjectIndex index;
-  private final ByteBuf remainingBatches;
+  private final ObjectScan scan;
   private final long fromOffset;
   private final long tombstoneHorizon;
   private final Consumer<Result> callback;
 
+  /** The end of the batches that are equal so far. */
+  private long comparedOffset;
+
   /**
    * @param object ends above the start offset, and at or below the stable offset
-   * @param objectBytes its verified contents
+   * @param scan reports its own failures, and {@code callback} then never runs
    */
   ObjectComparison(
       TieredPartition partition,
       RemoteObject object,
-      ObjectIndex index,
-      byte[] objectBytes,
+      ObjectScan scan,
       Consumer<Result> callback) {
     this.partition = partition;
     this.log = partition.getLog();
     this.object = object;
-    this.index = index;
-    this.remainingBatches = Unpooled.wrappedBuffer(objectBytes, 0, object.batchBytes());
+    this.scan = scan;
     this.fromOffset = Math.max(object.startOffset(), log.getStartOffset());
     this.tombstoneHorizon = log.getTombstoneHorizon();
     this.callback = callback;
+    this.comparedOffset = fromOffset;
   }
 
-  void startComparison() {
+  /** Compares {@code part} and all later ones. */
+  void comparePart(ObjectScan.Part part) {
+    if (part.getEndOffset() <= fromOffset) {
+      scan.readNextPart(part, this::comparePart);
+      return;
+    }
+    ByteBuf remainingBatches = part.batches();
     while (BatchHeader.getEndOffset(remainingBatches, remainingBatches.readerIndex())
         <= fromOffset) {
       remainingBatches.skipBytes(
           BatchHeader.getBatchSizeBytes(remainingBatches, remainingBatches.readerIndex()));
     }
-    readBatches(fromOffset);
+    if (hasLogChanged()) {
+      callback.accept(Result.UNKNOWN);
+    } else {
+      readBatches(part);
+    }
   }
 
-  private void readBatches(long offset) {
-    log.readFromDisk(offset, object.endOffset(), MAX_READ_BYTES, this::compareSlice);
+  private void readBatches(ObjectScan.Part part) {
+    log.readFromDisk(
+        comparedOffset, part.getEndOffset(), MAX_READ_BYTES, slice -> compareSlice(part, slice));
   }
 
-  private void compareSlice(@Nullable LogSlice slice) {
+  private void compareSlice(ObjectScan.Part part, @Nullable LogSlice slice) {
     if (slice == null) {
       callback.accept(Result.UNKNOWN);
       return;
     }
     int sizeBytes = slice.getSizeBytes();
-    long endOffset = slice.getEndOffset();
+    comparedOffset = slice.getEndOffset();
+    ByteBuf remainingBatches = part.batches();
+    ObjectIndex index = part.index();
     ByteBuf localBatches = copyBatches(slice);
     if (hasLogChanged()) {
       callback.accept(Result.UNKNOWN);
@@ -90,19 +104,21 @@ final class ObjectComparison {
           object.endOffset() - 1,
           log.getStableOffset(),
           /* maxBytes= */ 1,
-          this::explainDifference);
+          lastBatch -> explainDifference(index, lastBatch));
     } else if (remainingBatches.isReadable()) {
-      readBatches(endOffset);
+      readBatches(part);
+    } else if (!part.isLast()) {
+      scan.readNextPart(part, this::comparePart);
     } else {
       callback.accept(
-          hasEqualAborts(fromOffset)
+          hasEqualAborts(index, fromOffset)
               ? Result.EQUAL
-              : hasEqualAbortsAboveHorizons() ? Result.COMPACTED_DIFFERENTLY : Result.DIFFERENT);
+              : hasEqualAbortsAboveHorizons(index) ? Result.COMPACTED_DIFFERENTLY : Result.DIFFERENT);
     }
   }
 
   /** An equal last batch shows the same history, unless compaction has changed it too. */
-  private void explainDifference(@Nullable LogSlice lastBatch) {
+  private void explainDifference(ObjectIndex index, @Nullable LogSlice lastBatch) {
     if (lastBatch == null) {
       callback.accept(Result.UNKNOWN);
       return;
@@ -116,7 +132,7 @@ final class ObjectComparison {
       callback.accept(Result.UNKNOWN);
     } else {
       callback.accept(
-          hasSameHistory && hasEqualAbortsAboveHorizons()
+          hasSameHistory && hasEqualAbortsAboveHorizons(index)
               ? Result.COMPACTED_DIFFERENTLY
               : Result.DIFFERENT);
     }
@@ -136,12 +152,12 @@ final class ObjectComparison {
   }
 
   /** A log forgets the transactions whose markers lie below its tombstone horizon. */
-  private boolean hasEqualAbortsAboveHorizons() {
-    return hasEqualAborts(
+  private boolean hasEqualAbortsAboveHorizons(ObjectIndex index) {
+    return hasEqualAborts(index,
         Math.max(fromOffset, Math.max(tombstoneHorizon, object.tombstoneHorizon())));
   }
 
-  private boolean hasEqualAborts(long minMarkerOffset) {
+  private boolean hasEqualAborts(ObjectIndex index, long minMarkerOffset) {
     return selectRanges(index.abortedTransactions(), minMarkerOffset)
         .equals(
             selectRanges(

@@ -41,10 +41,18 @@ record ObjectIndex(List<Block> blocks, List<AbortedTransaction> abortedTransacti
     int batchBytes = Math.min(object.batchBytes(), bytes.length);
     ObjectIndex index =
         decodeIndex(object, ByteBuffer.wrap(bytes, batchBytes, bytes.length - batchBytes));
-    for (Block block : index.blocks) {
-      block.verifyBytes(ByteBuffer.wrap(bytes, block.position, block.sizeBytes));
-    }
+    verifyBlocks(index.blocks, bytes);
     return index;
+  }
+
+  /** Checks that {@code bytes} start with {@code blocks}, which are adjacent in their object. */
+  static void verifyBlocks(List<Block> blocks, byte[] bytes) throws DamagedObjectException {
+    int position = 0;
+    for (Block block : blocks) {
+      int length = Math.min(block.sizeBytes, bytes.length - position);
+      block.verifyBytes(ByteBuffer.wrap(bytes, position, length));
+      position += length;
+    }
   }
 
   static int computeChecksum(ByteBuffer bytes) {

@@ -21,7 +21,7 @@ final class ObjectUpload {
   /** A consumer's default {@code max.partition.fetch.bytes}. */
   private static final int MAX_BLOCK_BYTES = 1 << 20;
 
-  private static final int MIN_BLOCK_COUNT = 4;
+  static final int MIN_BLOCK_COUNT = 4;
 
   private record EncodedObject(RemoteObject object, List<ByteBuffer> parts) {}
 

@@ -56,6 +56,7 @@ public final class SimulatedObjectStore {
   private BiPredicate<Operation, String> holdFilter = (_, _) -> false;
   private Runnable deletionListener = () -> {};
   private double faultProbability;
+  private int maxReadBytes;
   private String endpoint = "store";
   private String bucketName = "records";
 
@@ -67,6 +68,11 @@ public final class SimulatedObjectStore {
   /** Returns a client whose callbacks run on {@code loop}. */
   public ObjectStore connectClient(EventLoop loop) {
     return new Client(loop);
+  }
+
+  /** Returns the size of the largest response to a GET. */
+  public int getMaxReadBytes() {
+    return maxReadBytes;
   }
 
   public void setEndpoint(String endpoint) {
@@ -155,6 +161,7 @@ public final class SimulatedObjectStore {
       throw new FileNotFoundException(key);
     }
     byte[] range = Arrays.copyOfRange(bytes, position, Math.min(bytes.length, position + length));
+    maxReadBytes = Math.max(maxReadBytes, range.length);
     return fault == Fault.CORRUPTION ? corruptBytes(range) : range;
   }
 

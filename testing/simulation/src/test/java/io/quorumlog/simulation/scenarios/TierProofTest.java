@@ -54,6 +54,32 @@ class TierProofTest {
     assertThat(tier.readValues()).containsExactly("value");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksObjectOfLargerBrokerInParts(boolean isLastBlockDamaged) {
+    startCluster(new TierScenario());
+    tier.recovery.configureTopic("local.retention.ms", HOUR_MILLIS);
+    List<String> values = Scenario.createValues("value", 16);
+    scenario.produceValues(values);
+    tier.recovery.configureTopic("segment.bytes", "8000");
+    tier.recovery.configureTopic("segment.ms", "300");
+    tier.recovery.configureTopic("remote.storage.enable", "true");
+    scenario.runForMillis(2000);
+    tier.stopNodes();
+    byte[] object = tier.store.getObjects().get(tier.remote.listObjects().getFirst().key());
+    assertThat(object.length).isGreaterThan(6000);
+    object[object.length - 300] ^= (byte) (isLastBlockDamaged ? 1 : 0);
+    scenario.cluster.getBrokers().forEach(node -> node.setSetting("remote.log.object.bytes", "2500"));
+    tier.startNodes();
+
+    tier.recovery.configureTopic("local.retention.ms", "0");
+    tier.waitUntilEvicted();
+
+    assertThat(tier.store.getMaxReadBytes()).isLessThan(4000);
+    assertThat(scenario.getEventCount("tier.object_rejected") > 0).isEqualTo(isLastBlockDamaged);
+    assertThat(tier.readValues()).isEqualTo(values);
+  }
+
   @Test
   void readsObjectAgainAfterLongWaitForControllers() {
     startCluster(new TierScenario());
