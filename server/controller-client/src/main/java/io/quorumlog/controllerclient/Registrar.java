@@ -1,5 +1,9 @@
 package io.quorumlog.controllerclient;
 
+import io.quorumlog.runtime.MemoryBudget;
+import io.quorumlog.metadata.MetadataFootprint;
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureLevels;
@@ -32,12 +36,16 @@ import org.slf4j.LoggerFactory;
 final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
 
+  /** A broker that cannot load the metadata in this time registers without its heap's check. */
+  private static final long HEAP_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final NodeIdentity identity;
   private final IncarnationHistory history;
   private final MetadataView metadata;
   private final ControllerChannel channel;
+  private final MetadataBarrier barrier;
   private final UUID incarnationId;
   private final Map<String, Endpoint> clientEndpoints = new TreeMap<>();
   private final Endpoint internalEndpoint;
@@ -59,7 +67,9 @@ final class Registrar {
       NodeIdentity identity,
       IncarnationHistory history,
       MetadataView metadata,
-      ControllerChannel channel) {
+      ControllerChannel channel,
+      MetadataBarrier barrier) {
+    this.barrier = barrier;
     this.runtime = runtime;
     this.loop = loop;
     this.identity = identity;
@@ -105,7 +115,34 @@ final class Registrar {
     lostSyncedData = localReplicas.hasLostSyncedData();
     lastLeaderEpoch = localReplicas.findLastLeaderEpoch();
     metadata.addListener(ListenerStage.CONTROLLER_SESSION, _ -> checkRegistration());
-    sendRequest();
+    startFirstRequest();
+  }
+
+  /** A registered broker gets replicas, and its heap limits all metadata, even while it is down. */
+  private void startFirstRequest() {
+    BrokerRegistration previous = metadata.getImage().getBroker(identity.nodeId());
+    if (metadata.getClusterId() == null) {
+      loop.schedule(ControllerChannel.RETRY_DELAY_NANOS, this::startFirstRequest);
+    } else if (lastLeaderEpoch >= 0
+        || (previous != null && previous.directoryId().equals(identity.directoryId()))) {
+      sendRequest();
+    } else {
+      barrier.waitForCurrentMetadata(HEAP_CHECK_TIMEOUT_NANOS, _ -> registerIfHeapSuffices());
+    }
+  }
+
+  private void registerIfHeapSuffices() {
+    long metadataBytes = MetadataFootprint.estimateImage(metadata.getImage());
+    long limitBytes = MemoryBudget.computeStoredStateLimit(runtime.getMaxHeapBytes());
+    if (metadataBytes <= limitBytes) {
+      sendRequest();
+    } else {
+      runtime.halt(
+          new StartupException(
+              "the cluster's metadata needs %d bytes, and the heap of %d bytes allows %d: give node.id=%d more memory"
+                  .formatted(
+                      metadataBytes, runtime.getMaxHeapBytes(), limitBytes, identity.nodeId())));
+    }
   }
 
   private void sendRequest() {
@@ -113,14 +150,9 @@ final class Registrar {
       // The image has shown the registration, so a refusal of its repetition means a successor.
       return;
     }
-    UUID clusterId = metadata.getClusterId();
-    if (clusterId == null) {
-      loop.schedule(ControllerChannel.RETRY_DELAY_NANOS, this::sendRequest);
-      return;
-    }
     channel.sendRequest(
         new ControllerRequest.Register(
-            clusterId,
+            Objects.requireNonNull(metadata.getClusterId()),
             identity.nodeId(),
             previousBrokerEpoch,
             incarnationId,

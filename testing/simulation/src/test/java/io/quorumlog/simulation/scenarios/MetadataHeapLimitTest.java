@@ -20,7 +20,6 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The node with the smallest heap limits the metadata that clients can create. */
 class MetadataHeapLimitTest {
@@ -65,21 +64,22 @@ class MetadataHeapLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a registration does not compare the broker's heap with the metadata",
-      withExceptions = AssertionError.class)
-  void keepsEmptyBrokerFencedWhoseHeapCannotHoldMetadata() {
+  void refusesAddedBrokerWhoseHeapCannotHoldMetadata() {
     for (int index = 0;
         MetadataFootprint.estimateImage(scenario.cluster.getImage()) < HEAP_BYTES;
         index++) {
       createQuotas(index).maybeThrow();
     }
     scenario.crashAndFence(5);
+    new RecoveryScenario(scenario).confirmStoppedAndUnregister(5);
     scenario.getDisk(5).wipe();
+    scenario.simulator.allowHalts(
+        halt -> String.valueOf(halt.cause().getMessage()).endsWith("give node.id=5 more memory"));
 
     restartWithSmallHeap(scenario.cluster.getBroker(5));
 
-    assertThat(scenario.cluster.isFenced(5)).isTrue();
+    assertThat(scenario.cluster.getImage().getBroker(5)).isNull();
+    assertThat(createQuotas(100)).isEqualTo(Errors.NONE);
   }
 
   @Test
