@@ -12,7 +12,7 @@ largest possible use is unchanged.
 Borrowing from other pools was not built. Committed offsets cannot be given back, so the lender would lose its share for up to the retention time, and a follower with busier
 clients must hold whatever the leader admitted. A leak of group ids would also fill any larger limit.
 
-Still open: a stored group that keeps growing can use the margin of the others. One client's leaked ids still keep out the new groups of all others (`GroupMemoryTest.admitsNewGroupOfAnotherClientAfterLeakOfGroupIds`).
+Still open: a stored group that keeps growing can use the margin of the others. New groups got [a reserve](leaked-group-ids-block-new-groups.md) later.
 
 **Cost.** None.
 

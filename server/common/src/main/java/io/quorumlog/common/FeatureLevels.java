@@ -99,6 +99,9 @@ public final class FeatureLevels {
   /** The lowest level at which a replication frame states its sender's shortage of CPU time. */
   public static final int REPORTS_CPU_PRESSURE = 7;
 
+  /** A broker tells its peers when its memory for groups is full. */
+  public static final int REPORTS_GROUP_CAPACITY = 9;
+
   /** The lowest level whose metadata states a change or a state once for similar partitions. */
   public static final int GROUPS_PARTITIONS = 7;
 

@@ -52,7 +52,7 @@ public final class CoordinatorSettings {
           200_000,
           1,
           Integer.MAX_VALUE,
-          "The most groups in a broker's replicas of the offsets topic. Empty groups count until they expire or are deleted.");
+          "The most groups in a broker's replicas of the offsets topic. Empty groups count until they expire or are deleted. Ids with a common prefix leave the last 64th to others.");
   public static final Setting<Integer> MAX_GROUP_SIZE =
       Setting.ofInt(
           "group.max.size",

@@ -101,6 +101,7 @@ public final class GroupCoordinator {
             loop.createWorker("groups"),
             loop.createWorker("offsets-log"));
     var memory = new GroupMemory(runtime, loop);
+    replicas.setGroupCapacitySource(memory::getCapacity);
     calls =
         new LeaderCalls(
             loop,

@@ -32,6 +32,21 @@ class GroupCountLimitTest {
   }
 
   @Test
+  void keepsReserveFromLeakedIds() {
+    var larger = new CoordinatorFixture(1, Map.of("max.groups.per.broker", "64"));
+    for (int index = 0; index < 63; index++) {
+      new GroupClient(larger, "leaked-" + index).commitOffset(0, 1).maybeThrow();
+    }
+    larger.failOver();
+
+    assertThat(new GroupClient(larger, "leaked-63").commitOffset(0, 1))
+        .isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(new GroupClient(larger, "billing").commitOffset(0, 1)).isEqualTo(Errors.NONE);
+    assertThat(new GroupClient(larger, "search").commitOffset(0, 1))
+        .isEqualTo(Errors.POLICY_VIOLATION);
+  }
+
+  @Test
   void servesExistingGroupsAtTheLimit() {
     rebalanceGroup(first);
 

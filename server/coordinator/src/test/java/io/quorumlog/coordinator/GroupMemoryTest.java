@@ -12,7 +12,6 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The broker's heap leaves 120 kB to groups. */
 class GroupMemoryTest {
@@ -66,14 +65,11 @@ class GroupMemoryTest {
     ConsumerClient consumer = new ConsumerClient(fixture, "member");
     ConsumerClient.convergeGroup(List.of(consumer));
     assertThat(consumer.countPartitions()).isEqualTo(CoordinatorFixture.PARTITION_COUNT);
-    assertThat(new GroupClient(fixture, "new").joinGroup())
+    assertThat(new GroupClient(fixture, "unused-999").joinGroup())
         .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "all clients share one limit for new groups",
-      withExceptions = AssertionError.class)
   void admitsNewGroupOfAnotherClientAfterLeakOfGroupIds() {
     fixture.clientId = "leaking";
     var _ = fillMemory();

@@ -63,6 +63,11 @@ public interface Replica {
     return false;
   }
 
+  /** Returns the least that a connected follower of this leader has reported. */
+  default GroupCapacity findFollowerGroupCapacity() {
+    return GroupCapacity.AVAILABLE;
+  }
+
   /** Returns the leader epoch in the applied metadata. */
   int getLeaderEpoch();
 

@@ -7,6 +7,7 @@ import io.quorumlog.controllerclient.LocalReplicas;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,9 @@ public interface Replicas extends LocalReplicas {
   default CatchUpProgress getCatchUpProgress() {
     return CatchUpProgress.NONE;
   }
+
+  /** Sets the source of what this broker reports to its peers. */
+  default void setGroupCapacitySource(Supplier<GroupCapacity> source) {}
 
   /** Returns the time according to this broker and its peers. */
   default ClockRange getClockRange() {

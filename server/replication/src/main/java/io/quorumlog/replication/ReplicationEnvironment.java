@@ -6,6 +6,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.storage.LogStore;
+import java.util.function.Supplier;
 
 /**
  * What replication uses of the rest of the broker. It holds no component of this module.
@@ -20,4 +21,5 @@ public record ReplicationEnvironment(
     PauseAwareClock clock,
     LogStore store,
     MetadataView metadata,
-    ControllerSession session) {}
+    ControllerSession session,
+    Supplier<GroupCapacity> groupCapacity) {}

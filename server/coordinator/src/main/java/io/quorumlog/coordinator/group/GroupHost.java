@@ -7,6 +7,7 @@ import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.MemberPositions;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
 import java.util.function.Consumer;
@@ -29,8 +30,14 @@ public interface GroupHost {
   /** Returns the result of {@link GroupMemory#admitGrowth} for a group of this host. */
   default boolean admitGrowth(String groupId, long growthBytes, int existingMemberCount) {
     return getMemory()
-        .admitGrowth(groupId, growthBytes, getStoredBytes(groupId) > 0, existingMemberCount);
+        .admitGrowth(
+            groupId, growthBytes, classifyGroup(groupId), existingMemberCount, findFollowerCapacity());
   }
+
+  GroupMemory.Priority classifyGroup(String groupId);
+
+  /** Returns the least capacity among the followers, which must hold whatever is admitted. */
+  GroupCapacity findFollowerCapacity();
 
   /**
    * Returns how much of {@link #getMemory} a group's committed state uses, apart from its offsets.

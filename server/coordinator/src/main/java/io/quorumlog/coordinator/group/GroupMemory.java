@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.group;
 
 import io.quorumlog.common.LogThrottle;
 import io.quorumlog.coordinator.state.HeapSizes;
+import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
@@ -12,12 +13,32 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the groups of all of a broker's offsets partitions within their share of the heap. At the
  * limit, existing members and offsets are served as before. Growth is refused with a retriable
- * error: first new groups, then additions to stored groups, and last the changes of existing
+ * error: first new groups whose ids are like many others, then all new ones, then additions to stored groups, and last the changes of existing
  * members.
  */
 public final class GroupMemory {
   /** Clients retry this error after a backoff, in every request that can add to a group. */
   public static final Errors EXHAUSTED = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+
+  /** Decides how far a group may take the memory above its limit. */
+  public enum Priority {
+    /** A new group that may be one of an application's leaked ids. */
+    COMMON_PREFIX(0),
+    RARE_PREFIX(1),
+
+    /** A group with committed state, whose members no new group can keep out. */
+    STORED(2);
+
+    private final int marginSixteenths;
+
+    Priority(int marginSixteenths) {
+      this.marginSixteenths = marginSixteenths;
+    }
+
+    private long computeMarginBytes(long limitBytes) {
+      return limitBytes * marginSixteenths / 16;
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(GroupMemory.class);
 
@@ -42,17 +63,24 @@ public final class GroupMemory {
   /**
    * Returns whether {@code groupId} may grow by {@code growthBytes}, and reports a refusal.
    *
-   * @param isStored whether the group has committed state. It may then exceed the limit by an
-   *     eighth, so that new groups cannot keep its members out.
    * @param existingMemberCount how many members grow. A little of their growth may exceed the limit
    *     by a quarter, because an ordinary rebalance changes their size.
    */
   public boolean admitGrowth(
-      String groupId, long growthBytes, boolean isStored, int existingMemberCount) {
+      String groupId,
+      long growthBytes,
+      Priority priority,
+      int existingMemberCount,
+      GroupCapacity followers) {
     long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
-    long marginBytes = isStored ? limitBytes / 8 : 0;
+    long marginBytes = priority.computeMarginBytes(limitBytes);
     if (growthBytes <= HeapSizes.MEMBER_BYTES * existingMemberCount) {
       marginBytes = limitBytes / 4;
+    } else if (!checkFollowers(groupId, priority, followers)) {
+      return false;
+    } else if (priority == Priority.RARE_PREFIX && growthBytes > marginBytes) {
+      // One large group must not use up the reserve of all others.
+      marginBytes = 0;
     }
     if (growthBytes <= 0 || usedBytes + growthBytes <= limitBytes + marginBytes) {
       return true;
@@ -69,6 +97,33 @@ public final class GroupMemory {
     return false;
   }
 
+  /** Returns what the leaders of this broker's other offsets partitions may still admit. */
+  public GroupCapacity getCapacity() {
+    long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
+    if (usedBytes < limitBytes) {
+      return GroupCapacity.AVAILABLE;
+    }
+    return usedBytes < limitBytes + Priority.RARE_PREFIX.computeMarginBytes(limitBytes)
+        ? GroupCapacity.RESERVE_ONLY
+        : GroupCapacity.EXHAUSTED;
+  }
+
+  /** Stored groups and ids are exempt, because one small follower would stop their applications. */
+  private boolean checkFollowers(String id, Priority priority, GroupCapacity followers) {
+    if (priority == Priority.STORED
+        || followers == GroupCapacity.AVAILABLE
+        || (followers == GroupCapacity.RESERVE_ONLY && priority == Priority.RARE_PREFIX)) {
+      return true;
+    }
+    runtime.countEvent("coordinator.memory_exhausted");
+    if (logThrottle.tryAcquire(loop.getNanos())) {
+      LOG.warn(
+          "Group or transactional id {} cannot be created, because a follower of its offsets partition has no memory for it: delete unused groups, or give those brokers equal heaps",
+          id);
+    }
+    return false;
+  }
+
   /** Like {@link #addUsage}, for the state of transactional ids. */
   public void addTransactionUsage(long sizeBytes) {
     usedBytes += sizeBytes;
@@ -81,9 +136,13 @@ public final class GroupMemory {
    * ids' transactions.
    */
   public boolean admitTransactionGrowth(
-      String transactionalId, long growthBytes, boolean isStored) {
+      GroupCapacity followers, String transactionalId, long growthBytes, boolean isStored) {
+    Priority priority = isStored ? Priority.STORED : Priority.COMMON_PREFIX;
+    if (growthBytes > 0 && !checkFollowers(transactionalId, priority, followers)) {
+      return false;
+    }
     long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
-    long marginBytes = isStored ? limitBytes / 8 : 0;
+    long marginBytes = priority.computeMarginBytes(limitBytes);
     if (growthBytes <= 0
         || (usedBytes + growthBytes <= limitBytes + marginBytes
             && transactionBytes + growthBytes <= limitBytes / 2 + marginBytes)) {

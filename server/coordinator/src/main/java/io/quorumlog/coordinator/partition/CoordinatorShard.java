@@ -27,6 +27,7 @@ import io.quorumlog.coordinator.transaction.TransactionCoordinator;
 import io.quorumlog.coordinator.transaction.TransactionHost;
 import io.quorumlog.coordinator.transaction.TransactionalCommits;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
@@ -385,6 +386,21 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
           }
           callback.accept(error);
         });
+  }
+
+  @Override
+  public GroupMemory.Priority classifyGroup(String groupId) {
+    if (store.getGroup(groupId) != null) {
+      return GroupMemory.Priority.STORED;
+    }
+    return store.hasCommonPrefix(groupId)
+        ? GroupMemory.Priority.COMMON_PREFIX
+        : GroupMemory.Priority.RARE_PREFIX;
+  }
+
+  @Override
+  public GroupCapacity findFollowerCapacity() {
+    return replica.findFollowerGroupCapacity();
   }
 
   @Override

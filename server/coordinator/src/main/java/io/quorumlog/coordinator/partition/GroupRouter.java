@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class GroupRouter {
   private static final Logger LOG = LoggerFactory.getLogger(GroupRouter.class);
 
+  /** Leaked ids leave this fraction of {@code max.groups.per.broker} to other groups. */
+  private static final int GROUP_RESERVE_DIVISOR = 64;
+
   private final CoordinatorEnvironment environment;
   private final Replicas replicas;
   private final int brokerId;
@@ -157,10 +160,14 @@ public final class GroupRouter {
 
   /** Returns whether {@code groupId} is new to {@code shard}, and the broker is at its limit. */
   public boolean exceedsGroupLimit(CoordinatorShard shard, String groupId) {
+    if (shard.containsGroup(groupId)) {
+      return false;
+    }
     int maxGroupCount = environment.groupLimits().maxGroupCount();
-    if (shard.containsGroup(groupId)
-        || partitionsByIndex.values().stream().mapToInt(OffsetsPartition::getGroupCount).sum()
-            < maxGroupCount) {
+    int reservedCount =
+        shard.getStore().hasCommonPrefix(groupId) ? maxGroupCount / GROUP_RESERVE_DIVISOR : 0;
+    if (partitionsByIndex.values().stream().mapToInt(OffsetsPartition::getGroupCount).sum()
+            < maxGroupCount - reservedCount) {
       return false;
     }
     environment.runtime().countEvent("coordinator.group_refused");

@@ -20,6 +20,7 @@ public final class GroupStore {
   private final Map<String, StoredGroup> groupsById = new LinkedHashMap<>();
   private final TransactionStore transactions = new TransactionStore();
   private final MemberPositions memberPositions = new MemberPositions();
+  private final GroupPrefixCounts prefixCounts = new GroupPrefixCounts();
   private long heapBytes;
 
   /** The versions of the checkpoint format. */
@@ -63,6 +64,7 @@ public final class GroupStore {
       }
     }
     store.heapBytes = store.getGroups().stream().mapToLong(StoredGroup::estimateHeapBytes).sum();
+    store.groupsById.keySet().forEach(groupId -> store.prefixCounts.countGroup(groupId, 1));
     return store;
   }
 
@@ -91,6 +93,11 @@ public final class GroupStore {
     return newGroup.estimateHeapBytes() + newGroup.estimateGrowthBytes(commit.topics());
   }
 
+  /** Returns whether many groups have ids like {@code groupId}, as after a leak of ids. */
+  public boolean hasCommonPrefix(String groupId) {
+    return prefixCounts.hasCommonPrefix(groupId);
+  }
+
   public TransactionStore getTransactions() {
     return transactions;
   }
@@ -113,7 +120,11 @@ public final class GroupStore {
    */
   public void applyRecord(GroupRecord record, long logOffset) {
     heapBytes -= estimateHeapBytes(record.groupId());
+    int previousCount = groupsById.size();
     changeGroup(record, logOffset);
+    if (groupsById.size() != previousCount) {
+      prefixCounts.countGroup(record.groupId(), groupsById.size() - previousCount);
+    }
     heapBytes += estimateHeapBytes(record.groupId());
   }
 

@@ -484,7 +484,10 @@ public final class TransactionCoordinator {
       if (environment
           .memory()
           .admitTransactionGrowth(
-              transactionalId, computeGrowthBytes(state, next), state != null)) {
+              host.findFollowerCapacity(),
+              transactionalId,
+              computeGrowthBytes(state, next),
+              state != null)) {
         writeState(next, reportAfterSuccess(Result.ofState(next)));
       } else {
         // Memory returns only when ids expire, so a retry would only hide the cause.
@@ -506,7 +509,10 @@ public final class TransactionCoordinator {
       } else if (!environment
           .memory()
           .admitTransactionGrowth(
-              transactionalId, computeGrowthBytes(state, next), /* isStored= */ true)) {
+              host.findFollowerCapacity(),
+              transactionalId,
+              computeGrowthBytes(state, next),
+              /* isStored= */ true)) {
         reportError(GroupMemory.EXHAUSTED);
       } else {
         writeRecord(

@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.transaction;
 
 import io.quorumlog.coordinator.state.GroupStore;
 import io.quorumlog.coordinator.state.TransactionRecord;
+import io.quorumlog.replication.GroupCapacity;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -24,4 +25,7 @@ public interface TransactionHost {
   int getUncleanLeaderEpoch();
 
   boolean isClosed();
+
+  /** Returns the least capacity among the followers, which must hold whatever is admitted. */
+  GroupCapacity findFollowerCapacity();
 }

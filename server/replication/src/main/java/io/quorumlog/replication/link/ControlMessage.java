@@ -5,6 +5,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.common.wire.WireTag;
+import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.storage.RemoteSummary;
 import java.util.List;
 import java.util.UUID;
@@ -235,6 +236,11 @@ public sealed interface ControlMessage {
       boolean isAccepting,
       @Since(value = FeatureLevels.REPORTS_TRANSACTION_LOAD, ignorable = true) int loadPercent)
       implements ControlMessage {}
+
+  /** From any peer, outside a session: a change of its memory for groups. */
+  @WireTag(51)
+  @Since(FeatureLevels.REPORTS_GROUP_CAPACITY)
+  record GroupCapacityChange(GroupCapacity capacity) implements ControlMessage {}
 
   /** From any peer, outside a session: the brokers that are fenced at {@code metadataOffset}. */
   @WireTag(20)

@@ -5,6 +5,7 @@ import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.MessageLevels;
 import io.quorumlog.common.wire.Varints;
+import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.WriteStage;
 import io.quorumlog.replication.tick.FlushScheduler;
@@ -78,6 +79,8 @@ public final class PeerLink {
   private boolean hasUnreportedProgress;
   private long lastCountedTickNanos;
   private long lastSendNanos;
+  private GroupCapacity peerGroupCapacity = GroupCapacity.AVAILABLE;
+  private GroupCapacity reportedGroupCapacity = GroupCapacity.AVAILABLE;
   private long peerWalPosition;
   private int peerPressureGrade;
 
@@ -188,6 +191,19 @@ public final class PeerLink {
     }
     unsentControls.add(message);
     flushNeeded = true;
+  }
+
+  public GroupCapacity getPeerGroupCapacity() {
+    return peerGroupCapacity;
+  }
+
+  private void reportGroupCapacity() {
+    GroupCapacity capacity = environment.groupCapacity().get();
+    if (capacity != reportedGroupCapacity
+        && connection.getFeatureLevel() >= FeatureLevels.REPORTS_GROUP_CAPACITY) {
+      reportedGroupCapacity = capacity;
+      sendControl(new ControlMessage.GroupCapacityChange(capacity));
+    }
   }
 
   public boolean isPeerAcceptingTransactions() {
@@ -309,6 +325,7 @@ public final class PeerLink {
   public void checkTimeouts() {
     snapshotTransfers.sendAckIfAccepting();
     reportTransactionCapacity();
+    reportGroupCapacity();
     // The interval is rounded to the nearest run of the monitor.
     long keepAliveNanos =
         peer.getHealth().getKeepAliveIntervalNanos()
@@ -350,6 +367,7 @@ public final class PeerLink {
       case ControlMessage.CompactionAck ack -> listener.handleCompactionAck(peer, ack);
       case ControlMessage.TransactionCapacity capacity -> peerCapacity = capacity;
       case ControlMessage.ShutdownNotice _ -> peer.handleShutdownNotice();
+      case ControlMessage.GroupCapacityChange change -> peerGroupCapacity = change.capacity();
       case ControlMessage.FencingNotice notice -> peer.handleFencingNotice(notice);
       case ControlMessage.DeletionNotice notice -> listener.handleDeletionNotice(notice);
       case ControlMessage.Cancel cancel -> receiveStream.handleCancel(cancel);

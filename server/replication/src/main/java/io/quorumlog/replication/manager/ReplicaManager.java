@@ -12,6 +12,7 @@ import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.replication.ClockRange;
+import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
 import io.quorumlog.replication.ReplicationConfig;
@@ -50,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,7 @@ public final class ReplicaManager implements Replicas {
   private static final long FULL_DISK_HYSTERESIS_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final ReplicationEnvironment environment;
+  private Supplier<GroupCapacity> groupCapacitySource = () -> GroupCapacity.AVAILABLE;
   private final PartitionServices services;
   private final Peers peers;
   private final FencingDialer fencingDialer;
@@ -90,7 +93,8 @@ public final class ReplicaManager implements Replicas {
             clock,
             store,
             metadata,
-            session);
+            session,
+            () -> groupCapacitySource.get());
     var tickInterval = new TickInterval(config, loop.getNanos(), loop::sampleLoad);
     var tickClock = new TickClock(loop, environment.brokerId());
     var scheduler = new FlushScheduler(loop, store, tickInterval, tickClock);
@@ -189,6 +193,11 @@ public final class ReplicaManager implements Replicas {
   @Override
   public long getAppendTimeMillis(long wallClockMillis) {
     return retentionClock.getAppendTimeMillis(wallClockMillis, peers);
+  }
+
+  @Override
+  public void setGroupCapacitySource(Supplier<GroupCapacity> source) {
+    groupCapacitySource = source;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.replication.link.ControlMessage;
@@ -88,6 +89,20 @@ public final class PartitionReplica implements Replica {
   @Override
   public boolean isUnconfirmedLeader() {
     return leader != null && leader.isUnconfirmed();
+  }
+
+  @Override
+  public GroupCapacity findFollowerGroupCapacity() {
+    GroupCapacity least = GroupCapacity.AVAILABLE;
+    if (leader != null) {
+      for (FollowerProgress progress : leader.getFollowers()) {
+        PeerLink link = progress.getPeer().getLink();
+        if (link != null && link.getPeerGroupCapacity().compareTo(least) > 0) {
+          least = link.getPeerGroupCapacity();
+        }
+      }
+    }
+    return least;
   }
 
   @Override

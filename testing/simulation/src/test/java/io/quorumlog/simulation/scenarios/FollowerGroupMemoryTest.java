@@ -1,5 +1,10 @@
 package io.quorumlog.simulation.scenarios;
 
+import io.quorumlog.simulation.client.TransactionRequests;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.coordinator.state.ProducerIdentity;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.runtime.MemoryBudget;
@@ -12,9 +17,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One follower of the only offsets partition has memory for about 45 groups. */
 class FollowerGroupMemoryTest {
@@ -25,8 +28,7 @@ class FollowerGroupMemoryTest {
           Scenario.createBuilder().brokerCount(3).setting("offsets.topic.num.partitions", 1));
   private final int coordinatorId = scenario.cluster.getCoordinatorId("group");
 
-  @BeforeEach
-  void restartFollowerWithSmallHeap() {
+  private void restartFollowerWithSmallHeap() {
     ClusterNode follower = scenario.cluster.getBroker(coordinatorId % 3 + 1);
     follower.getMachine().crash();
     follower.getMachine().setMemoryBudget(new MemoryBudget(4 << 20, 128 << 20));
@@ -35,10 +37,8 @@ class FollowerGroupMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a broker checks only its own limit",
-      withExceptions = AssertionError.class)
   void refusesNewGroupsWhileFollowerIsAtItsLimit() {
+    restartFollowerWithSmallHeap();
     int groupCount = 0;
     while (commitOffset("group-" + groupCount) == Errors.NONE) {
       assertThat(++groupCount).isLessThan(MAX_GROUP_COUNT);
@@ -46,6 +46,12 @@ class FollowerGroupMemoryTest {
     }
 
     assertThat(groupCount).isGreaterThan(MAX_GROUP_COUNT / 2);
+    int otherCount = 0;
+    while (commitOffset("other" + "x".repeat(otherCount)) == Errors.NONE) {
+      assertThat(++otherCount).isLessThan(groupCount / 8);
+      scenario.runForMillis(100);
+    }
+    assertThat(otherCount).isPositive();
     assertThat(commitOffset("new")).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(commitOffset("group-0")).isEqualTo(Errors.NONE);
     var deletion = new DeleteGroupsRequestData().setGroupsNames(Scenario.createValues("group", 10));
@@ -55,6 +61,52 @@ class FollowerGroupMemoryTest {
                 coordinatorId, deletion, 2, DeleteGroupsResponseData.class, callback));
     scenario.runForMillis(1000);
     assertThat(commitOffset("new")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void servesStoredGroupsAndIdsWhileFollowerIsFarAboveItsLimit() {
+    var stored = new TransactionRequests(scenario.client, "stored", true);
+    ProducerIdentity producer = initProducer(stored).getResult();
+    Scenario.createValues("group", 2 * MAX_GROUP_COUNT)
+        .forEach(groupId -> commitOffset(groupId).maybeThrow());
+    restartFollowerWithSmallHeap();
+    scenario.runForMillis(1000);
+
+    assertThat(initProducer(new TransactionRequests(scenario.client, "new", true)).error())
+        .isEqualTo(Errors.POLICY_VIOLATION);
+    int leaderId = scenario.waitForLeader();
+    Outcome<Long> write =
+        scenario.callClient(
+            callback ->
+                stored.produceValue(leaderId, producer, scenario.partition, 0, "value", callback));
+    assertThat(write.error()).isEqualTo(Errors.NONE);
+    Outcome<ProducerIdentity> commit =
+        scenario.callClient(
+            callback -> stored.endTransaction(coordinatorId, producer, true, callback));
+    assertThat(commit.error()).isEqualTo(Errors.NONE);
+    assertThat(joinGroup("group-0")).isEqualTo(Errors.NONE);
+    assertThat(joinGroup("new")).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
+  private Outcome<ProducerIdentity> initProducer(TransactionRequests requests) {
+    return scenario.callClient(
+        callback -> requests.initProducer(coordinatorId, ProducerIdentity.NONE, 60_000, callback));
+  }
+
+  private Errors joinGroup(String groupId) {
+    var request =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(groupId)
+            .setMemberId("member")
+            .setRebalanceTimeoutMs(10_000)
+            .setSubscribedTopicNames(List.of(scenario.partition.topic()))
+            .setTopicPartitions(List.of());
+    Outcome<ConsumerGroupHeartbeatResponseData> outcome =
+        scenario.callClient(
+            callback ->
+                scenario.client.sendRequest(
+                    coordinatorId, request, 1, ConsumerGroupHeartbeatResponseData.class, callback));
+    return Errors.forCode(outcome.getResult().errorCode());
   }
 
   private Errors commitOffset(String groupId) {
