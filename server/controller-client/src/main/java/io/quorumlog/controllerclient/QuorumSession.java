@@ -78,7 +78,8 @@ public final class QuorumSession implements ControllerSession {
     this.channel = new ControllerChannel(runtime, loop, settings, observer);
     this.isrProposals = new IsrProposalSender(channel, metadata);
     this.barrier = new MetadataBarrier(loop, metadata, channel);
-    this.registrar = new Registrar(runtime, loop, settings, identity, history, metadata, channel, barrier);
+    this.registrar =
+        new Registrar(runtime, loop, settings, identity, history, metadata, channel, barrier);
     this.responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
     this.shutdownTimeoutNanos = settings.get(SessionSettings.SHUTDOWN_TIMEOUT).toNanos();
   }

@@ -1,9 +1,5 @@
 package io.quorumlog.controllerclient;
 
-import io.quorumlog.runtime.MemoryBudget;
-import io.quorumlog.metadata.MetadataFootprint;
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
 import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureLevels;
@@ -17,13 +13,17 @@ import io.quorumlog.controllerclient.message.ControllerRequest;
 import io.quorumlog.controllerclient.message.ControllerResponse;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ListenerStage;
+import io.quorumlog.metadata.MetadataFootprint;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.runtime.EventLoop;
+import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

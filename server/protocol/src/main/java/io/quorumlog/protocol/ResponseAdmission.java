@@ -161,7 +161,8 @@ final class ResponseAdmission {
       @Nullable Reservation previous,
       int sizeBytes,
       Runnable onWaitEnded) {
-    var reservation = new Reservation(connection, assignPosition(connection, sizeBytes), onWaitEnded);
+    var reservation =
+        new Reservation(connection, assignPosition(connection, sizeBytes), onWaitEnded);
     reservation.hasWaited = previous != null && previous.hasWaited;
     boolean isFirst = waiters.isEmpty() || QUEUE_ORDER.compare(reservation, waiters.first()) < 0;
     if (previous != null && !previous.hasWaited) {

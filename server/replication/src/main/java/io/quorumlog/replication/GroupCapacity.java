@@ -3,8 +3,9 @@ package io.quorumlog.replication;
 import io.quorumlog.common.wire.WireTag;
 
 /**
- * What a broker's memory for groups and transactional ids has left for new ones, from most to least. A
- * follower of an offsets partition must hold whatever its leader admits, so the leader asks.
+ * What a broker's memory for groups and transactional ids has left for new ones, from most to
+ * least. A follower of an offsets partition must hold whatever its leader admits, so the leader
+ * asks.
  */
 public enum GroupCapacity {
   @WireTag(0)

@@ -116,18 +116,19 @@ final class EvictionProofs {
     if (object == null) {
       return false;
     }
-    var scan = new ObjectScan(
-        environment,
-        client,
-        partition.getPrefix() + object.formatName(),
-        object,
-        failure -> {
-          partition.handleReadFailure(object, failure);
-          if (partition.isLeading()) {
-            recordReadFailure(object);
-          }
-          callback.accept(false);
-        });
+    var scan =
+        new ObjectScan(
+            environment,
+            client,
+            partition.getPrefix() + object.formatName(),
+            object,
+            failure -> {
+              partition.handleReadFailure(object, failure);
+              if (partition.isLeading()) {
+                recordReadFailure(object);
+              }
+              callback.accept(false);
+            });
     scan.readFirstPart(part -> handleFirstPart(object, scan, part, callback));
     return true;
   }

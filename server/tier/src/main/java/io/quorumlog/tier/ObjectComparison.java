@@ -47,10 +47,7 @@ final class ObjectComparison {
    * @param scan reports its own failures, and {@code callback} then never runs
    */
   ObjectComparison(
-      TieredPartition partition,
-      RemoteObject object,
-      ObjectScan scan,
-      Consumer<Result> callback) {
+      TieredPartition partition, RemoteObject object, ObjectScan scan, Consumer<Result> callback) {
     this.partition = partition;
     this.log = partition.getLog();
     this.object = object;
@@ -113,7 +110,9 @@ final class ObjectComparison {
       callback.accept(
           hasEqualAborts(index, fromOffset)
               ? Result.EQUAL
-              : hasEqualAbortsAboveHorizons(index) ? Result.COMPACTED_DIFFERENTLY : Result.DIFFERENT);
+              : hasEqualAbortsAboveHorizons(index)
+                  ? Result.COMPACTED_DIFFERENTLY
+                  : Result.DIFFERENT);
     }
   }
 
@@ -153,8 +152,8 @@ final class ObjectComparison {
 
   /** A log forgets the transactions whose markers lie below its tombstone horizon. */
   private boolean hasEqualAbortsAboveHorizons(ObjectIndex index) {
-    return hasEqualAborts(index,
-        Math.max(fromOffset, Math.max(tombstoneHorizon, object.tombstoneHorizon())));
+    return hasEqualAborts(
+        index, Math.max(fromOffset, Math.max(tombstoneHorizon, object.tombstoneHorizon())));
   }
 
   private boolean hasEqualAborts(ObjectIndex index, long minMarkerOffset) {

@@ -1,8 +1,8 @@
 package io.quorumlog.tier;
 
-import io.quorumlog.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,7 +13,9 @@ import java.util.function.Consumer;
  * larger heap may have uploaded it.
  */
 final class ObjectScan {
-  /** The verified batches of an object's blocks below {@code endBlockIndex}, since the last part. */
+  /**
+   * The verified batches of an object's blocks below {@code endBlockIndex}, since the last part.
+   */
   record Part(ObjectIndex index, int endBlockIndex, ByteBuf batches) {
     long getEndOffset() {
       return index.blocks().get(endBlockIndex - 1).endOffset();
@@ -47,7 +49,9 @@ final class ObjectScan {
     this.onFailure = onFailure;
   }
 
-  /** An object of this broker's own size takes one request, although its last block exceeds that. */
+  /**
+   * An object of this broker's own size takes one request, although its last block exceeds that.
+   */
   void readFirstPart(Consumer<Part> callback) {
     if (object.batchBytes() <= maxPartBytes + maxPartBytes / ObjectUpload.MIN_BLOCK_COUNT) {
       client.getRange(

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.fetch;
 
-import java.util.function.IntPredicate;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.BufferSizes;
 import io.quorumlog.runtime.DiskReadBudget;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +114,9 @@ final class BacklogReads {
 
   /** The same for the capacities of their buffers. */
   private long retainedBytes;
+
+  /** A read loads an oversized batch whole, so each read-ahead may cost the disk this much. */
+  private int maxOversizedBytes;
 
   private boolean hasRecords;
   private long deadlineNanos;
@@ -282,7 +285,7 @@ final class BacklogReads {
                   log.computeReadLimitBytes(
                       target.nextOffset, Math.min(target.maxBytes, getMaxReadBytes())));
           log.readAhead(target.nextOffset, maxBytes);
-          remainingBytes -= maxBytes;
+          remainingBytes -= Math.max(maxBytes, maxOversizedBytes);
         }
       }
     }
@@ -323,6 +326,11 @@ final class BacklogReads {
   private void handleOversizedBatch(Target target, int batchBytes) {
     target.nextBatchBytes = batchBytes;
     target.lastOversizedBytes = batchBytes;
+    maxOversizedBytes = Math.max(maxOversizedBytes, batchBytes);
+    if (!hasRecords && batchBytes >= maxResponseBytes) {
+      // This batch fills the response, and each further read may load another one for nothing.
+      waitingTargets.clear();
+    }
     hasRecords = true;
     if (batchBytes <= Math.min(target.remainingBytes, maxResponseBytes)) {
       waitingTargets.addLast(target);

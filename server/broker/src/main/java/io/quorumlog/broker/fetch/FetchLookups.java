@@ -1,8 +1,8 @@
 package io.quorumlog.broker.fetch;
 
-import io.quorumlog.protocol.RequestContext.ReservationState;
-import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.broker.request.LeaderLookup;
+import io.quorumlog.protocol.RequestContext;
+import io.quorumlog.protocol.RequestContext.ReservationState;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.EventLoop;
@@ -12,8 +12,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The asynchronous lookups of one Fetch request: memory for the response, backlog reads, whether the
- * image is current, and whether leaders still lead. Each kind runs at most once, and the reads once more after a wait for memory, so a request ends in bounded time.
+ * The asynchronous lookups of one Fetch request: memory for the response, backlog reads, whether
+ * the image is current, and whether leaders still lead. Each kind runs at most once, and the reads
+ * once more after a wait for memory, so a request ends in bounded time.
  */
 final class FetchLookups {
   private final EventLoop loop;
@@ -34,7 +35,11 @@ final class FetchLookups {
    * starts it.
    */
   FetchLookups(
-      EventLoop loop, LeaderLookup leaders, DiskReadBudget diskReadBudget, RequestContext context, Runnable onCompleted) {
+      EventLoop loop,
+      LeaderLookup leaders,
+      DiskReadBudget diskReadBudget,
+      RequestContext context,
+      Runnable onCompleted) {
     this.context = context;
     this.loop = loop;
     this.leaders = leaders;
@@ -116,10 +121,17 @@ final class FetchLookups {
 
   void startBacklogReads(List<BacklogReads.Target> targets, int maxBytes) {
     runningTaskCount++;
-    backlogReads = new BacklogReads(loop, diskReadBudget, targets, maxBytes, this::checkResponseAdmitted, () -> {
- releaseReadsIfWaiting();
- finishTask();
- });
+    backlogReads =
+        new BacklogReads(
+            loop,
+            diskReadBudget,
+            targets,
+            maxBytes,
+            this::checkResponseAdmitted,
+            () -> {
+              releaseReadsIfWaiting();
+              finishTask();
+            });
     backlogReads.start();
   }
 

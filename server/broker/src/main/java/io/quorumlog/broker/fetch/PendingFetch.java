@@ -125,7 +125,8 @@ final class PendingFetch extends Deadlines.Entry {
   FetchLookups getLookups() {
     if (lookups == null) {
       lookups =
-          new FetchLookups(shared.loop(), shared.leaders(), shared.diskReadBudget(), context, this::wakeUp);
+          new FetchLookups(
+              shared.loop(), shared.leaders(), shared.diskReadBudget(), context, this::wakeUp);
     }
     return lookups;
   }

@@ -31,7 +31,11 @@ public interface GroupHost {
   default boolean admitGrowth(String groupId, long growthBytes, int existingMemberCount) {
     return getMemory()
         .admitGrowth(
-            groupId, growthBytes, classifyGroup(groupId), existingMemberCount, findFollowerCapacity());
+            groupId,
+            growthBytes,
+            classifyGroup(groupId),
+            existingMemberCount,
+            findFollowerCapacity());
   }
 
   GroupMemory.Priority classifyGroup(String groupId);

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the groups of all of a broker's offsets partitions within their share of the heap. At the
  * limit, existing members and offsets are served as before. Growth is refused with a retriable
- * error: first new groups whose ids are like many others, then all new ones, then additions to stored groups, and last the changes of existing
- * members.
+ * error: first new groups whose ids are like many others, then all new ones, then additions to
+ * stored groups, and last the changes of existing members.
  */
 public final class GroupMemory {
   /** Clients retry this error after a backoff, in every request that can add to a group. */

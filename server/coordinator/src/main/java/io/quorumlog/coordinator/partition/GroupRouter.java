@@ -167,7 +167,7 @@ public final class GroupRouter {
     int reservedCount =
         shard.getStore().hasCommonPrefix(groupId) ? maxGroupCount / GROUP_RESERVE_DIVISOR : 0;
     if (partitionsByIndex.values().stream().mapToInt(OffsetsPartition::getGroupCount).sum()
-            < maxGroupCount - reservedCount) {
+        < maxGroupCount - reservedCount) {
       return false;
     }
     environment.runtime().countEvent("coordinator.group_refused");

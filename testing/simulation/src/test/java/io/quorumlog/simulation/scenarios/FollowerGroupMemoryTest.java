@@ -1,15 +1,15 @@
 package io.quorumlog.simulation.scenarios;
 
-import io.quorumlog.simulation.client.TransactionRequests;
-import io.quorumlog.simulation.client.Outcome;
-import io.quorumlog.coordinator.state.ProducerIdentity;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.coordinator.state.ProducerIdentity;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.TransactionRequests;
 import java.util.List;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;

@@ -69,7 +69,10 @@ class TierProofTest {
     byte[] object = tier.store.getObjects().get(tier.remote.listObjects().getFirst().key());
     assertThat(object.length).isGreaterThan(6000);
     object[object.length - 300] ^= (byte) (isLastBlockDamaged ? 1 : 0);
-    scenario.cluster.getBrokers().forEach(node -> node.setSetting("remote.log.object.bytes", "2500"));
+    scenario
+        .cluster
+        .getBrokers()
+        .forEach(node -> node.setSetting("remote.log.object.bytes", "2500"));
     tier.startNodes();
 
     tier.recovery.configureTopic("local.retention.ms", "0");
