@@ -74,8 +74,8 @@ In the [small cluster](tick-length.md), one of three cores lost time to a busy l
 | 35%, in bursts of 10 ms | 46; 138 and 62; 192 | 47; 109 and 47; 127 | 40; 114 and 37; 71 |
 | 60%, in bursts of 20 ms | 134; 557 and 92; 696 | 89; 324 and 56; 142 | 46; 169 and 36; 98 |
 
-So the moves give four fifths of the gain at 60%. A starved broker now loses its leaderships as before, and its ISRs only after 10 s at 60% or more. In that run's samples, none of the machines that became slow stayed there so long, though they had left their ISRs.
-The first stage exists only in the active controller's memory, so it needs no format. Its successor returns the leaderships, and moves them again after 10 s. The balancer does not know of it.
+So the moves give four fifths of the gain at 60%. With db0d7173, a starved broker lost its leaderships as before, and its ISRs only after 10 s at 60% or more. In that run's samples, none of the machines that became slow stayed there so long, though they had left their ISRs.
+**That was [undone](bugs/starved-broker-regained-leaderships.md).** At full size, fewer partitions lacked a replica before a rack failed, but no stall was shorter.
 
 A lower threshold was rejected. Replayed on those samples, 60% gives 7 episodes in four minutes, 50% gives 22, and 40% gives 75. Each moves 3,000 leaderships twice, and the gain at 35% is about 50 ms.
 

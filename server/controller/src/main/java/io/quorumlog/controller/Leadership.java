@@ -50,7 +50,6 @@ final class Leadership {
   private final OriginFilter originFilter;
   private final RelocationCheck relocations;
   private final WitnessMaintenance witnesses;
-  private final SlowBrokerMaintenance slowBrokers;
   private final LossSpreadMeter spreadMeter = new LossSpreadMeter();
   private int openRequestCount;
 
@@ -92,9 +91,8 @@ final class Leadership {
     relocations.startChecks();
     new LeaderlessReport(context, pipeline, recovery).scheduleReport();
     this.witnesses = new WitnessMaintenance(context, pipeline);
-    this.slowBrokers = new SlowBrokerMaintenance(context, pipeline, witnesses);
-    new MaintenanceTasks(context, pipeline, witnesses, spreadMeter, slowBrokers).scheduleRound();
-    slowBrokers.scheduleRound();
+    new MaintenanceTasks(context, pipeline, witnesses, spreadMeter).scheduleRound();
+    new SlowBrokerMaintenance(context, pipeline, witnesses).scheduleRound();
   }
 
   BalancerActions createBalancerActions() {
@@ -210,7 +208,8 @@ final class Leadership {
       FencingDecision decision, Iterator<FencingDecision.Failure> failures) {
     IntUnaryOperator leaderCounts =
         brokerId ->
-            decision.suspectedBrokerIds().contains(brokerId) || slowBrokers.isSlow(brokerId)
+            decision.suspectedBrokerIds().contains(brokerId)
+                    || pipeline.getImage().getSlowBrokerIds().contains(brokerId)
                 ? SUSPECT_LEADER_COUNT
                 : context.tracker().getLeaderCount(brokerId);
     BrokerTransitions transitions = new BrokerTransitions(pipeline.getImage(), leaderCounts);

@@ -33,7 +33,6 @@ final class MaintenanceTasks {
   private final DecisionPipeline pipeline;
   private final WitnessMaintenance witnesses;
   private final LossSpreadMeter spreadMeter;
-  private final SlowBrokerMaintenance slowBrokers;
   private final Failback failback;
   private final DisconnectedLeaderReplacement disconnectedLeaders;
   private final long checkpointIntervalNanos;
@@ -45,9 +44,7 @@ final class MaintenanceTasks {
       ControllerContext context,
       DecisionPipeline pipeline,
       WitnessMaintenance witnesses,
-      LossSpreadMeter spreadMeter,
-      SlowBrokerMaintenance slowBrokers) {
-    this.slowBrokers = slowBrokers;
+      LossSpreadMeter spreadMeter) {
     this.spreadMeter = spreadMeter;
     this.witnesses = witnesses;
     this.context = context;
@@ -131,7 +128,7 @@ final class MaintenanceTasks {
             pipeline.getImage(),
             context.tracker(),
             brokerId ->
-                slowBrokers.isSlow(brokerId)
+                pipeline.getImage().getSlowBrokerIds().contains(brokerId)
                         || pipeline.getImage().getFullBrokerIds().contains(brokerId)
                     ? Failback.Capacity.NONE
                     : failback.assessCapacity(healthyHeartbeats.get(brokerId)),

@@ -15,15 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Keeps leaderships away from slow brokers, and records in the metadata log those that must also
- * leave their ISRs. A successor of this controller finds the others again.
- */
+/** Records in the metadata log which brokers are slow, and keeps leaderships away from them. */
 final class SlowBrokerMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(SlowBrokerMaintenance.class);
 
@@ -33,25 +29,17 @@ final class SlowBrokerMaintenance {
   private final FullBrokerMaintenance fullBrokers;
   private final WitnessMaintenance witnesses;
 
-  /** The image's slow brokers, and those that only give up their leaderships. */
-  private SortedSet<Integer> slowBrokerIds;
-
   SlowBrokerMaintenance(
       ControllerContext context, DecisionPipeline pipeline, WitnessMaintenance witnesses) {
     this.witnesses = witnesses;
     this.context = context;
     this.pipeline = pipeline;
-    this.slowBrokerIds = pipeline.getImage().getSlowBrokerIds();
     this.fullBrokers = new FullBrokerMaintenance(context, pipeline);
     this.detector =
         new SlowBrokerDetector(
             context.config().slowLatencyNanos(),
             context.config().livenessTimeouts(),
             context.loop().getNanos());
-  }
-
-  boolean isSlow(int brokerId) {
-    return slowBrokerIds.contains(brokerId);
   }
 
   /** Runs until the pipeline closes. A round waits for the previous one to commit. */
@@ -75,22 +63,14 @@ final class SlowBrokerMaintenance {
         heartbeats.put(broker.brokerId(), contact.heartbeat());
       }
     }
-    SortedSet<Integer> previousIds = slowBrokerIds;
-    slowBrokerIds =
+    SortedSet<Integer> slowBrokerIds =
         detector.updateSlowBrokers(
-            image.getBrokers(), previousIds, heartbeats, context.loop().getNanos());
+            image.getBrokers(), image.getSlowBrokerIds(), heartbeats, context.loop().getNanos());
     slowBrokerIds.removeIf(brokerId -> image.getBroker(brokerId) == null);
     List<MetadataRecord> records = new ArrayList<>();
-    if (!slowBrokerIds.equals(previousIds)) {
-      heartbeats.values().forEach(heartbeat -> reportChange(heartbeat, previousIds));
-    }
-    SortedSet<Integer> excludedIds = new TreeSet<>(slowBrokerIds);
-    excludedIds.removeIf(
-        brokerId ->
-            !image.getSlowBrokerIds().contains(brokerId) && !detector.shouldLeaveIsrs(brokerId));
-    if (!excludedIds.equals(image.getSlowBrokerIds())) {
-      LOG.info("The slow brokers that leave the ISRs that can spare them are now {}", excludedIds);
-      records.add(new MetadataRecord.SetSlowBrokers(List.copyOf(excludedIds)));
+    if (!slowBrokerIds.equals(image.getSlowBrokerIds())) {
+      heartbeats.values().forEach(heartbeat -> reportChange(heartbeat, image, slowBrokerIds));
+      records.add(new MetadataRecord.SetSlowBrokers(List.copyOf(slowBrokerIds)));
     }
     records.addAll(
         SlowLeaderMoves.planBatch(
@@ -107,9 +87,10 @@ final class SlowBrokerMaintenance {
     pipeline.runAfterCommit(this::scheduleRound);
   }
 
-  private void reportChange(Heartbeat heartbeat, SortedSet<Integer> previousIds) {
-    boolean isSlow = isSlow(heartbeat.brokerId());
-    if (isSlow == previousIds.contains(heartbeat.brokerId())) {
+  private void reportChange(
+      Heartbeat heartbeat, ClusterImage image, SortedSet<Integer> slowBrokerIds) {
+    boolean isSlow = slowBrokerIds.contains(heartbeat.brokerId());
+    if (isSlow == image.getSlowBrokerIds().contains(heartbeat.brokerId())) {
       return;
     }
     context
@@ -118,7 +99,7 @@ final class SlowBrokerMaintenance {
     if (isSlow) {
       LOG.warn(
           "Broker {} is slow: its network, disk or pauses add {} ms to each write, and its steal time is {}%. It gives up its"
-              + " leaderships",
+              + " leaderships, and leaves the ISRs that can spare it",
           heartbeat.brokerId(),
           TimeUnit.NANOSECONDS.toMillis(heartbeat.timing().latencyNanos()),
           heartbeat.timing().stealPercent());

@@ -44,22 +44,11 @@ public final class SlowBrokerDetector {
 
   private static final int RECOVERY_STEAL_PERCENT = 30;
 
-  /**
-   * A starved broker keeps its ISRs unless it stays at the onset level for this long. The loss of
-   * its leaderships usually ends that, and costs no redundancy (journal/starved-machines.md).
-   */
-  private static final long MAX_STARVED_NANOS = 2 * DelayHistory.WINDOW_NANOS;
-
   private static final class History {
     final DelayHistory latencies = new DelayHistory();
 
     /** For how long the latency has contradicted the broker's state. */
     long evidenceNanos;
-
-    /** For how long the latency, and the steal time, have been at their onset levels. */
-    long highLatencyNanos;
-
-    long highStealNanos;
 
     /** The onset time that applies until {@link #repetitionEndNanos}. */
     long repeatedOnsetNanos;
@@ -123,12 +112,9 @@ public final class SlowBrokerDetector {
           >= (isSlow ? RECOVERY_STEAL_PERCENT : ONSET_STEAL_PERCENT)) {
         starvedIds.add(brokerId);
       }
-      boolean hasHighLatency =
-          exceedsLimit(heartbeat, fleetLatencyNanos, referenceLatencies, nowNanos);
-      boolean hasHighSteal = heartbeat.timing().stealPercent() >= ONSET_STEAL_PERCENT;
-      history.highLatencyNanos = hasHighLatency ? history.highLatencyNanos + elapsedNanos : 0;
-      history.highStealNanos = hasHighSteal ? history.highStealNanos + elapsedNanos : 0;
-      boolean exceedsLimit = starvedIds.contains(brokerId) || hasHighLatency;
+      boolean exceedsLimit =
+          starvedIds.contains(brokerId)
+              || exceedsLimit(heartbeat, fleetLatencyNanos, referenceLatencies, nowNanos);
       if (isSlow) {
         history.evidenceNanos =
             Math.max(0, history.evidenceNanos + (exceedsLimit ? -elapsedNanos : elapsedNanos));
@@ -169,12 +155,6 @@ public final class SlowBrokerDetector {
       }
     }
     return updatedIds;
-  }
-
-  /** Returns whether a slow broker must give up its ISRs, and not only its leaderships. */
-  public boolean shouldLeaveIsrs(int brokerId) {
-    History history = getHistory(brokerId);
-    return history.highLatencyNanos > onsetNanos || history.highStealNanos > MAX_STARVED_NANOS;
   }
 
   private History getHistory(int brokerId) {

@@ -67,8 +67,6 @@ class StarvedFleetTest {
 
     scenario.getMachine(23).setStealPercent(70);
     produceForSeconds(6);
-    assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isNotEqualTo(23);
-    produceForSeconds(10);
     assertThat(scenario.cluster.getImage().getSlowBrokerIds()).containsExactly(23);
     assertThat(countIsrMembers(partitions.getLast())).isEqualTo(2);
 
@@ -83,22 +81,17 @@ class StarvedFleetTest {
   }
 
   @Test
-  void keepsStarvedBrokerInIsrsIfLossOfItsLeadershipsRelievesIt() {
-    long shrinkCount = scenario.getEventCount("replication.shrink_proposed");
-
+  void keepsLeadershipsOffStarvedBrokerAfterControllerFailover() {
     scenario.getMachine(23).setStealPercent(70);
     produceForSeconds(6);
-    scenario.getMachine(23).setStealPercent(50);
-    for (int second = 0; second < 20; second++) {
-      assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isNotEqualTo(23);
-      produceForSeconds(1);
-    }
-    assertThat(scenario.getEventCount("controller.failback")).isZero();
+    scenario.getMachine(23).setStealPercent(45);
 
-    scenario.getMachine(23).setStealPercent(10);
-    produceForSeconds(12);
-    assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isEqualTo(23);
-    assertThat(scenario.getEventCount("replication.shrink_proposed")).isEqualTo(shrinkCount);
+    scenario.waitForActiveController().getMachine().crash();
+
+    for (int second = 0; second < 15; second++) {
+      produceForSeconds(1);
+      assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isNotEqualTo(23);
+    }
   }
 
   @Test
@@ -108,7 +101,6 @@ class StarvedFleetTest {
 
     assertThat(partitions).allMatch(partition -> countIsrMembers(partition) == 3);
     assertThat(scenario.cluster.getImage().getSlowBrokerIds()).isEmpty();
-    assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
   }
 
   @Test
