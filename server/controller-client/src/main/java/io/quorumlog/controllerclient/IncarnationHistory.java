@@ -91,6 +91,7 @@ public final class IncarnationHistory {
     this.predecessors = readPredecessors();
     // The file is written first, because the new entry replaces the predecessor's position.
     if (!tryWriteFile(UNKNOWN_POSITION)) {
+      deleteOutdatedFile();
       scheduleWriteRetry();
     }
     this.sharedWalPosition =
@@ -238,6 +239,16 @@ public final class IncarnationHistory {
         runtime.getDisk(),
         new Contents(incarnationId, finalWalPosition, predecessors, fingerprint),
         storesFingerprint ? FeatureLevels.DISK_FINGERPRINTS : StoredLevels.IMPLICIT_LEVEL);
+  }
+
+  /** A history without this process would tell the controller that it ran on another copy. */
+  private void deleteOutdatedFile() {
+    try {
+      runtime.getDisk().deleteFile(FILE.name());
+      runtime.getDisk().syncDirectory();
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}/{}: {}", runtime.getDisk().getPath(), FILE.name(), e.toString());
+    }
   }
 
   /** Returns whether the file was written. */

@@ -30,15 +30,10 @@ sealed interface DiskCheck {
 
   /** Compares {@code request} with the registration that it replaces. */
   static DiskCheck checkDisk(ClusterImage image, BrokerRegistration previous, Register request) {
-    DetachedProcess detached =
-        image.getHandovers().detachedProcessesByBrokerId().get(request.brokerId());
     // The WAL positions of two directories are not comparable once both have been written.
-    if (detached != null
-        && detached.hasKnownCopy()
-        && isOtherCopy(previous, request)
-        && hasRunOnThisDisk(detached.incarnationId(), request)) {
+    if (isOtherCopy(previous, request) && previous.directoryId().equals(request.directoryId())) {
       return new RolledBack(
-          previous.walPosition(), "its original directory lacks what was written to the copy");
+          previous.walPosition(), "its last registered process ran on another copy of its directory");
     }
     DiskCheck check = checkDisk(ReplacedDisk.fromRegistration(previous), request);
     return check instanceof Copied && image.getFeatures().level() < FeatureLevels.DISK_FINGERPRINTS

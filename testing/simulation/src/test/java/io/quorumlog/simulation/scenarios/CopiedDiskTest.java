@@ -64,6 +64,37 @@ class CopiedDiskTest {
     scenario.assertReplicasHold("first", "second");
   }
 
+  @Test
+  void electsNoOriginalAfterItsConfirmedCopyHasAcknowledgedRecords() {
+    List<SimulatedDisk.Snapshot> originals =
+        restoreRecentImages(Copy.VOLUME, Scenario.createValues("second", 100));
+    recovery.confirmReplacedProcesses();
+    scenario.waitForIsr(1, 2, 3);
+    scenario.produceValues("third");
+
+    restoreOriginals(originals);
+
+    scenario.assertStaysLeaderless();
+  }
+
+  @Test
+  void electsDisksThatHadNoSpaceForTheirProcessesUntilAPowerLoss() {
+    scenario.produceValues("first");
+    recovery.losePower(1, 2, 3);
+    changeDisks(disk -> disk.setFull(true));
+    long brokerEpoch = scenario.cluster.getImage().getLastBrokerEpoch();
+    scenario.startStoppedNodes();
+    scenario.cluster.waitUntil(
+        "all brokers have registered",
+        () -> scenario.cluster.getImage().getLastBrokerEpoch() >= brokerEpoch + 3);
+    recovery.losePower(1, 2, 3);
+    changeDisks(disk -> disk.setFull(false));
+
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold("first");
+  }
+
   /** The originals have the longer WALs, so their positions show no rollback. */
   @Test
   void electsNoOriginalInPartitionThatOnlyCopiesHaveHeld() {
