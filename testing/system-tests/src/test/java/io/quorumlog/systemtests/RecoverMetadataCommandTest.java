@@ -43,7 +43,10 @@ class RecoverMetadataCommandTest {
       runStep("build", "--brokers=1", workDirectory).assertFailsWith("--without 2");
       runStep("inventory", directory.getDataDirectory(2), workDirectory).getSuccessfulOutput();
       runStep("build", "--brokers=2-1", workDirectory).assertFailsWith("ascending range");
+      runStep("build", "--brokers=1", workDirectory).assertFailsWith("broker 2 has an inventory");
       runStep("build", "--brokers=1-2", workDirectory).getSuccessfulOutput();
+      runStep("inventory", directory.getDataDirectory(1), workDirectory)
+          .assertFailsWith("of an earlier recovery");
       runStep("install", workDirectory.resolve("node-1.inventory"), controllerDirectory)
           .assertFailsWith("of another type");
       runStep("install", imagePath, controllerDirectory).getSuccessfulOutput();

@@ -1,5 +1,6 @@
 package io.quorumlog.recovery;
 
+import io.quorumlog.common.BrokerIds;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.metadata.ClusterImage;
@@ -127,6 +128,13 @@ public final class MetadataRecovery {
                   nodeId, inventory.clusterId(), base.identity().nodeId(), base.clusterId()));
     }
     ClusterImage image = inventory.decodeImage();
+    if (image.getBroker(nodeId) != null
+        && !request.brokerIds().contains(nodeId)
+        && !request.brokerIds().contains(BrokerIds.getNodeId(nodeId))) {
+      throw new StartupException(
+          "broker %d has an inventory, but --brokers omits it. List it, or delete its inventory if that is left from an earlier recovery"
+              .formatted(nodeId));
+    }
     raiseCounters(inventory, image);
     histories.addInventory(inventory, image);
     brokers.addInventory(inventory, image);

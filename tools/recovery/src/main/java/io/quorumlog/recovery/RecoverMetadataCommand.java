@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
 public final class RecoverMetadataCommand {
   private static final Pattern INVENTORY_NAME = Pattern.compile("node-(\\d{1,10})\\.inventory");
   private static final Pattern ID_RANGE = Pattern.compile("(\\d{1,10})(?:-(\\d{1,10}))?");
+  private static final String IMAGE_NAME = "metadata.image";
   private static final int MAX_RANGE_SIZE = 100_000;
   private static final WireCodec<NodeInventory> INVENTORY_CODEC =
       WireCodec.forType(NodeInventory.class);
@@ -56,6 +57,11 @@ public final class RecoverMetadataCommand {
     if (DataDirectoryLock.isLocked(dataDirectory)) {
       throw new StartupException(
           "data directory %s is locked: stop its node first".formatted(dataDirectory));
+    }
+    if (Files.exists(workDirectory.resolve(IMAGE_NAME))) {
+      throw new StartupException(
+          "WORK_DIR=%s has the %s of an earlier recovery, whose inventories must not be reused: delete that directory on every machine, or name an empty one"
+              .formatted(workDirectory, IMAGE_NAME));
     }
     NodeInventory inventory =
         NodeInventory.readDirectory(
@@ -108,7 +114,7 @@ public final class RecoverMetadataCommand {
                 waivedRanges == null ? Set.of() : parseIds(waivedRanges)),
             nodeId -> readFile(resolveInventory(workDirectory, nodeId), INVENTORY_CODEC),
             RecoverMetadataCommand::printWarning);
-    Path path = workDirectory.resolve("metadata.image");
+    Path path = workDirectory.resolve(IMAGE_NAME);
     writeFile(path, IMAGE_CODEC, image);
     System.out.printf(
         "Wrote %s from %d inventories. Install it on controllers %s%n",
