@@ -7,12 +7,14 @@ import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.monitoring.http.LoopReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * otherwise drop brokers that serve.
  */
 final class BrokerReadiness {
+  static final String LEADERLESS_OFFSETS_PROBLEM =
+      "the broker waits for the election of an offsets partition";
+
   private record BrokerState(
       ClusterImage image, List<PeerObservation> peers, @Nullable String servingProblem) {}
 
@@ -65,6 +70,9 @@ final class BrokerReadiness {
   /** A replica that a move is adding makes no stop safer. */
   static @Nullable String findCatchUpProblem(
       ClusterImage image, List<PeerObservation> peers, int brokerId) {
+    if (hasLeaderlessOffsets(image, brokerId)) {
+      return LEADERLESS_OFFSETS_PROBLEM;
+    }
     List<Integer> unlinkedIds =
         peers.stream()
             .filter(peer -> peer.observation().status() != Observation.Status.ALIVE)
@@ -93,6 +101,18 @@ final class BrokerReadiness {
     return leaderlessCount == 0
         ? null
         : "the broker waits for the election of %d partitions".formatted(leaderlessCount);
+  }
+
+  private static boolean hasLeaderlessOffsets(ClusterImage image, int brokerId) {
+    TopicImage topic = image.getTopic(TopicImage.OFFSETS_TOPIC_NAME);
+    return topic != null
+        && IntStream.range(0, topic.getPartitionCount())
+            .mapToObj(topic::getPartition)
+            .anyMatch(
+                partition ->
+                    partition.leaderId() == PartitionState.NO_LEADER
+                        && Arrays.stream(partition.getOriginalReplicas())
+                            .anyMatch(id -> id == brokerId));
   }
 
   /** A broker that has lost the controllers is still ready, because its leaders keep serving. */

@@ -27,6 +27,10 @@ public final class NodeMonitor {
   /** Starts the 503 response of a broker that serves clients, and has yet to catch up. */
   public static final String CATCH_UP_PREFIX = "catching up: ";
 
+  /** That response, while the broker has a replica of an offsets partition without a leader. */
+  public static final String LEADERLESS_OFFSETS_RESPONSE =
+      CATCH_UP_PREFIX + BrokerReadiness.LEADERLESS_OFFSETS_PROBLEM;
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeMonitor.class);
 
   private final SystemRuntime runtime;

@@ -17,6 +17,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -266,7 +267,6 @@ class RecoverCommandTest {
     }
   }
 
-  /** Leaves brokers 1 and 2 running without the value "second", and waits for the diagnosis. */
   @Test
   void leavesNodesRunningIfClusterStartFindsOnlyCopies() throws Exception {
     rollBackInPowerLoss(List.of(1, 2, 3), /* isInPlace= */ false);
@@ -279,6 +279,22 @@ class RecoverCommandTest {
     Commands.runQuorumlog("cluster", "start", "--dir", directory).getSuccessfulOutput();
   }
 
+  @Test
+  void failsClusterStartOfSecuredCopies() throws Exception {
+    rollBackInPowerLoss(List.of(1, 2, 3), /* isInPlace= */ false);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      Files.writeString(
+          cluster.getDirectory().getConfigFile(brokerId),
+          "\nauthorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer\n",
+          StandardOpenOption.APPEND);
+    }
+
+    Commands.runQuorumlog(
+            "cluster", "start", "--dir", cluster.getDirectory().path(), "--timeout", 30)
+        .assertFailsWith("the nodes keep running", "confirm-stopped");
+  }
+
+  /** Leaves brokers 1 and 2 running without the value "second", and waits for the diagnosis. */
   private void rollBackTwoBrokersInPowerLoss() throws Exception {
     rollBackInPowerLoss(List.of(1, 2), /* isInPlace= */ true);
     startNodes(CONTROLLER_ID, 1, 2);

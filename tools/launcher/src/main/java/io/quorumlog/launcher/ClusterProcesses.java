@@ -129,7 +129,7 @@ public final class ClusterProcesses {
       if (spawned.stream().allMatch(this::isRunning)
           && directory.readManifest().nodes().stream()
               .flatMap(node -> directory.listMembers(node).stream())
-              .anyMatch(NodeProbe::reportsLeaderlessOffsets)) {
+              .anyMatch(member -> NodeProbe.reportsLeaderlessOffsets(directory, member))) {
         throw new StartupException(
             "a partition of the offsets topic has no leader after %d s, and the nodes keep running. The active controller's log gives the reason. If %s is a copy of a cluster that had not stopped cleanly, run `quorumlog confirm-stopped` with the broker ids in that log"
                 .formatted(timeout.toSeconds(), directory.path()),

@@ -15,6 +15,7 @@ import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -41,7 +42,7 @@ public final class NodeProbe {
       return acceptsConnections(node);
     }
     return isSecuredBroker(directory, node)
-        ? reportsReadiness(directory, node)
+        ? reportsReadiness(directory, node) && !reportsLeaderlessOffsets(directory, node)
         : probeNode(
             node,
             metadata ->
@@ -59,7 +60,11 @@ public final class NodeProbe {
   }
 
   /** Returns whether {@code node} is a broker that lists an offsets partition without a leader. */
-  static boolean reportsLeaderlessOffsets(NodeEntry node) {
+  static boolean reportsLeaderlessOffsets(ClusterDirectory directory, NodeEntry node) {
+    if (isSecuredBroker(directory, node)) {
+      return probeReadiness(
+          directory, node, (_, text) -> text.startsWith(NodeMonitor.LEADERLESS_OFFSETS_RESPONSE));
+    }
     return node.role() == NodeRole.BROKER
         && probeNode(
             node,
@@ -112,6 +117,17 @@ public final class NodeProbe {
   }
 
   private static boolean reportsReadiness(ClusterDirectory directory, NodeEntry node) {
+    // An operator needs running brokers to recover a partition or to free disk space.
+    return probeReadiness(
+        directory,
+        node,
+        (status, text) ->
+            status == HttpURLConnection.HTTP_OK || text.startsWith(NodeMonitor.CATCH_UP_PREFIX));
+  }
+
+  /** Tests the status of {@code /health/ready} and, if that is 503, its text. */
+  private static boolean probeReadiness(
+      ClusterDirectory directory, NodeEntry node, BiPredicate<Integer, String> condition) {
     try {
       NodeHttpClient client = NodeHttpClient.findForNode(directory, node.id());
       if (client == null) {
@@ -119,11 +135,12 @@ public final class NodeProbe {
       }
       HttpURLConnection connection = client.openConnection("/health/ready", TIMEOUT);
       try {
-        // An operator needs running brokers to recover a partition or to free disk space.
-        return connection.getResponseCode() == HttpURLConnection.HTTP_OK
-            || (connection.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE
-                && new String(connection.getErrorStream().readAllBytes(), StandardCharsets.UTF_8)
-                    .startsWith(NodeMonitor.CATCH_UP_PREFIX));
+        int status = connection.getResponseCode();
+        return condition.test(
+            status,
+            status == HttpURLConnection.HTTP_UNAVAILABLE
+                ? new String(connection.getErrorStream().readAllBytes(), StandardCharsets.UTF_8)
+                : "");
       } finally {
         connection.disconnect();
       }

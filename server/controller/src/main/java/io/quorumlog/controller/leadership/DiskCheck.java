@@ -5,7 +5,6 @@ import io.quorumlog.controllerclient.EndedIncarnation;
 import io.quorumlog.controllerclient.message.ControllerRequest.Register;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
-import io.quorumlog.metadata.Handovers.DetachedProcess;
 import io.quorumlog.metadata.RecoveryHistory.ReplacedDisk;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,8 @@ sealed interface DiskCheck {
     // The WAL positions of two directories are not comparable once both have been written.
     if (isOtherCopy(previous, request) && previous.directoryId().equals(request.directoryId())) {
       return new RolledBack(
-          previous.walPosition(), "its last registered process ran on another copy of its directory");
+          previous.walPosition(),
+          "its last registered process ran on another copy of its directory");
     }
     DiskCheck check = checkDisk(ReplacedDisk.fromRegistration(previous), request);
     return check instanceof Copied && image.getFeatures().level() < FeatureLevels.DISK_FINGERPRINTS
