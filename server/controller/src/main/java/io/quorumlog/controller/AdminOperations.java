@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import java.util.Set;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.controller.placement.PlacementLoad;
@@ -37,6 +38,9 @@ public interface AdminOperations {
 
   /** Called when this controller becomes active, with the counters of the committed image. */
   void handleActivation(PlacementLoad committedLoad);
+
+  /** Sets the unfenced brokers that reach no controller. They would not learn of a new replica. */
+  void setSilentBrokers(Set<Integer> brokerIds);
 
   /** Follows the committed image, also on a standby. */
   void applyDelta(MetadataDelta delta, long nowNanos);

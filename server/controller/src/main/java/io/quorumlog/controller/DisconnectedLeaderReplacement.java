@@ -51,6 +51,7 @@ final class DisconnectedLeaderReplacement {
     Set<Integer> repeatedlySilentIds = new HashSet<>(silentIds);
     repeatedlySilentIds.retainAll(previousSilentIds);
     previousSilentIds = silentIds;
+    context.adminOperations().setSilentBrokers(repeatedlySilentIds);
     DisconnectedLeaderMoves.findMoves(
             image, context.tracker(), healthyHeartbeats, repeatedlySilentIds)
         .forEach(

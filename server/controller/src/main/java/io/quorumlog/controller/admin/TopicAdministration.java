@@ -1,5 +1,6 @@
 package io.quorumlog.controller.admin;
 
+import java.util.Set;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
@@ -203,6 +204,12 @@ public final class TopicAdministration implements AdminOperations {
   @Override
   public void handleActivation(PlacementLoad committedLoad) {
     placer.replaceLoad(committedLoad);
+    placer.setSilentBrokers(Set.of());
+  }
+
+  @Override
+  public void setSilentBrokers(Set<Integer> brokerIds) {
+    placer.setSilentBrokers(brokerIds);
   }
 
   @Override

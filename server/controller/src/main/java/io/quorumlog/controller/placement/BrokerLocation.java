@@ -17,6 +17,10 @@ public record BrokerLocation(int brokerId, String rack, String host, int cell, b
     return BrokerIds.countNodes(brokers.stream().map(BrokerLocation::brokerId).toList());
   }
 
+  BrokerLocation asInactive() {
+    return new BrokerLocation(brokerId, rack, host, cell, false);
+  }
+
   BrokerLocation withCell(int newCell) {
     return new BrokerLocation(brokerId, rack, host, newCell, active);
   }

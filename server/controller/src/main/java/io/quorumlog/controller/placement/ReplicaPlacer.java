@@ -1,5 +1,6 @@
 package io.quorumlog.controller.placement;
 
+import java.util.Set;
 import io.quorumlog.controller.placement.Copysets.LedCopyset;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImage;
@@ -30,6 +31,7 @@ public final class ReplicaPlacer {
   /** The registered brokers that are not cordoned. */
   private List<BrokerLocation> brokers = List.of();
 
+  private Set<Integer> silentBrokerIds = Set.of();
   private int nodeCount;
   private boolean isLoadReplaced;
   private Copysets copysets;
@@ -48,6 +50,11 @@ public final class ReplicaPlacer {
     isLoadReplaced = true;
   }
 
+  /** Treats {@code brokerIds} like fenced brokers, unless no other broker is active. */
+  public void setSilentBrokers(Set<Integer> brokerIds) {
+    silentBrokerIds = Set.copyOf(brokerIds);
+  }
+
   /** Makes the counts current for {@code image}, without preparing any placement. */
   public void updateCounts(ClusterImage image) {
     if (load.getPartitionCount() != image.getPartitionCount()) {
@@ -64,7 +71,7 @@ public final class ReplicaPlacer {
       image.getTopics().forEach(hints::recordExistingTopic);
     }
     hints.startRequest();
-    registeredBrokers = Cells.listLocations(image, config.cellSize());
+    registeredBrokers = deactivateSilentBrokers(Cells.listLocations(image, config.cellSize()));
     List<BrokerLocation> currentBrokers =
         registeredBrokers.stream()
             .filter(
@@ -181,6 +188,14 @@ public final class ReplicaPlacer {
 
   public void discountTopic(TopicImage topic) {
     load.countTopic(topic, -1);
+  }
+
+  private List<BrokerLocation> deactivateSilentBrokers(List<BrokerLocation> locations) {
+    List<BrokerLocation> deactivated =
+        locations.stream()
+            .map(broker -> silentBrokerIds.contains(broker.brokerId()) ? broker.asInactive() : broker)
+            .toList();
+    return deactivated.stream().anyMatch(BrokerLocation::active) ? deactivated : locations;
   }
 
   private List<Integer> chooseLeaders(

@@ -199,6 +199,16 @@ class PartialCutTest {
   }
 
   @Test
+  void placesNoReplicaOnBrokerThatReachesNoController() {
+    cutHalfOfBrokersFromControllers(Cut.DROP);
+    assertThat(createTopicAndListReplicas("during")).containsOnly(2, 3, 4, 5, 6, 7);
+
+    scenario.network.heal();
+    scenario.runForMillis(5000);
+    assertThat(createTopicAndListReplicas("after")).containsAnyOf(1, 8, 9, 10, 11, 12);
+  }
+
+  @Test
   @ExpectedToFail("only the leader's own heartbeats report its full disk")
   void replacesFullLeaderWhileHalfOfBrokersReachNoController() {
     cutHalfOfBrokersFromControllers(Cut.DROP);
@@ -240,6 +250,21 @@ class PartialCutTest {
     scenario.cluster.waitUntil("broker 2 has exited", () -> !scenario.getMachine(2).isRunning());
 
     waitUntilWritable(partition, Duration.ofSeconds(20));
+  }
+
+  private List<Integer> createTopicAndListReplicas(String name) {
+    var topic = new CreatableTopic().setName(name).setNumPartitions(24);
+    Outcome<String> creation =
+        scenario.callClient(
+            callback ->
+                new AdminRequests(scenario.client, 2)
+                    .createTopic(topic.setReplicationFactor((short) 3), callback));
+    assertThat(creation.isSuccess()).isTrue();
+    return IntStream.range(0, topic.numPartitions())
+        .mapToObj(index -> scenario.cluster.getState(new TopicPartition(name, index)))
+        .flatMapToInt(state -> IntStream.of(state.replicas()))
+        .boxed()
+        .toList();
   }
 
   private void limitFreeSpace(int brokerId, long freeBytes) {
