@@ -8,8 +8,8 @@
 **Cause** Such a broker does not count as isolated, and answered ListConfigResources although no controller had confirmed its metadata.
 
 **Fix** It closes the connection if the request includes topics, and the admin client asks another broker.
+Such a broker also described a listed topic with its earlier replicas. It now closes the connection of a Metadata request for named topics too, if that has the commands' client id.
 
-**Cost** Without a controller majority, ListConfigResources for topics times out, and so do `--dry-run` of `decommission`, `rebalance` and `recover`. Metadata still lists the topics.
-Such a broker can still describe a listed topic with its earlier replicas.
+**Cost** Without a controller majority, ListConfigResources for topics times out, and so do `--dry-run` of `decommission`, `rebalance` and `recover`. Other clients still get Metadata.
 
-**Test** `ConfigApisTest.listsTopicResourcesOnlyFromConfirmedMetadata`
+**Test** `ConfigApisTest.listsTopicResourcesOnlyFromConfirmedMetadata` and `MetadataApiTest.describesTopicsToOperationsCommandsOnlyFromConfirmedMetadata`

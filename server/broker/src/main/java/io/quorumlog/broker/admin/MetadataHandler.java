@@ -131,7 +131,19 @@ final class MetadataHandler {
             topic -> topic != null && context.getWrittenTopics().hasWrittenTopic(topic.getId()));
   }
 
+  /** Returns whether an operator's command asks for the replicas from which it plans its moves. */
+  private static boolean plansFromReplicas(MetadataRequestData request, RequestContext context) {
+    return context.getClientId().equals(AdminRequest.ReassignPartitions.PLANNER_CLIENT_ID)
+        && request.topics() != null
+        && !request.topics().isEmpty();
+  }
+
   private void answerRequest(MetadataRequestData request, RequestContext context, boolean current) {
+    if (!current && plansFromReplicas(request, context)) {
+      // The admin client asks another broker.
+      context.closeConnection("no controller has confirmed the replicas of this broker's topics");
+      return;
+    }
     // A broker that may be stale must not call a topic unknown: clients would act as if it
     // had been deleted.
     selectTopics(

@@ -66,6 +66,7 @@ final class AdminApisFixture {
   Runnable duringMetadataWait = () -> {};
   boolean quorumReachable = true;
   boolean isolated;
+  String clientId = "test";
   int maxResponseBytes = Integer.MAX_VALUE;
 
   private final Simulator simulator = new Simulator(1);
@@ -171,7 +172,7 @@ final class AdminApisFixture {
                 "getMaxResponseBytes",
                 _ -> maxResponseBytes,
                 "getClientId",
-                _ -> "test",
+                _ -> clientId,
                 "getClientHost",
                 _ -> "client",
                 "getSession",

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.protocol.admin.AdminRequest;
 import static io.quorumlog.broker.admin.AdminApisFixture.ORDERS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -178,6 +179,17 @@ class MetadataApiTest {
 
     assertThat(fetchTopic("orders").errorCode()).isZero();
     assertThat(fetchTopic("new").errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+  }
+
+  @Test
+  void describesTopicsToOperationsCommandsOnlyFromConfirmedMetadata() {
+    broker.clientId = AdminRequest.ReassignPartitions.PLANNER_CLIENT_ID;
+    assertThat(fetchTopic("orders").errorCode()).isZero();
+
+    broker.quorumReachable = false;
+
+    assertThat(fetchMetadata(createRequest("orders"))).isNull();
+    assertThat(fetchMetadata(createRequest()).brokers()).isNotEmpty();
   }
 
   @Test
