@@ -68,6 +68,7 @@ The only other choice is to give up the tolerance of one rollback, as Raft does.
 | A takeover during a change of controllers may need both majorities | A controller that lacks the change cannot know of it, so the quorums of both sets must intersect. |
 | A new cluster needs all controllers and a broker | Fewer empty controllers look the same as those of a cluster whose other members are unreachable. |
 | A timed-out offset commit may replace a later one | Kafka's OffsetCommit has no sequence number. A late commit on a new connection is the same bytes as an administrator's wish to lower the offset: see [the commit order](offset-expiry-and-lag.md#an-administrator-could-not-lower-an-offset). |
+| ListGroups can omit a group whose coordinator moves during the listing | The client asks each broker separately. The new coordinator can answer before the move and the old one after it, each from current metadata, so no barrier helps. If the old one listed the group too, other listings would have it twice. |
 | An unknown producer continues after a gap | It looks the same as a producer whose state has expired, or whose topic was recreated: see [producer retries](producer-retries.md#letting-retries-classify-the-gap). |
 
 ## Limits that are choices

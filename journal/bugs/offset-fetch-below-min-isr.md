@@ -11,6 +11,7 @@ A new leader's high watermark cannot become current below the min ISR. It reads 
 
 Still open: a group whose offsets such a record changes waits for a second replica. The previous leader may have acknowledged it, so the older offset could be stale. An ELR member
 may lack it, so after the newer offset a later read could return the older one. The promise on OffsetFetch allows that, but `CommittedOffsetChecker` does not, and it was kept as strict.
+Recording in the metadata that the newer offset was served does not help: two other replicas without it must still be able to continue, and they can answer only with the older one.
 
 **Cost.** None.
 

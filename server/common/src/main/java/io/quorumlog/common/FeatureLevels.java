@@ -108,6 +108,9 @@ public final class FeatureLevels {
   /** The lowest level at which a leader proposes an ISR once for similar partitions. */
   public static final int GROUPS_ISR_PROPOSALS = 9;
 
+  /** The lowest level at which a broker's peers report its full disk to the controllers. */
+  public static final int RELAYS_FULL_DISKS = 9;
+
   /** The lowest level at which a broker tells its peers that its transaction memory is full. */
   public static final int REPORTS_TRANSACTION_CAPACITY = 7;
 

@@ -1,6 +1,5 @@
 package io.quorumlog.controller;
 
-import java.util.Set;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controller.balancer.QueuedMove;
 import io.quorumlog.controller.placement.PlacementLoad;
@@ -9,6 +8,7 @@ import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.protocol.load.LoadReport;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

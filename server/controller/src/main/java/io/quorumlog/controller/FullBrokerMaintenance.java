@@ -2,16 +2,19 @@ package io.quorumlog.controller;
 
 import io.quorumlog.common.ChangeCause;
 import io.quorumlog.controller.leadership.SlowLeaderMoves;
-import io.quorumlog.controllerclient.message.LivenessMessage.Heartbeat;
+import io.quorumlog.controller.liveness.BrokerContact;
+import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +37,9 @@ final class FullBrokerMaintenance {
     this.pipeline = pipeline;
   }
 
-  /** {@code heartbeats} are those of the unfenced brokers, by broker id. */
-  void runRound(Map<Integer, Heartbeat> heartbeats) {
-    recordFullBrokers(heartbeats);
+  /** {@code contacts} are by broker id. */
+  void runRound(Map<Integer, BrokerContact> contacts) {
+    recordFullBrokers(contacts);
     ClusterImage image = pipeline.getImage();
     SortedSet<Integer> fullIds = image.getFullBrokerIds();
     List<Integer> sourceIds =
@@ -54,22 +57,43 @@ final class FullBrokerMaintenance {
     }
   }
 
-  private void recordFullBrokers(Map<Integer, Heartbeat> heartbeats) {
+  private void recordFullBrokers(Map<Integer, BrokerContact> contacts) {
     ClusterImage image = pipeline.getImage();
+    Set<Integer> reportedFullIds = collectFullPeerIds(contacts);
     SortedSet<Integer> fullIds =
         image.getBrokers().stream()
-            .map(BrokerRegistration::brokerId)
             .filter(
-                brokerId -> {
-                  Heartbeat heartbeat = heartbeats.get(brokerId);
-                  return heartbeat == null
-                      ? image.getFullBrokerIds().contains(brokerId)
-                      : heartbeat.isDiskNearlyFull();
-                })
+                broker -> isFull(image, broker, contacts.get(broker.brokerId()), reportedFullIds))
+            .map(BrokerRegistration::brokerId)
             .collect(Collectors.toCollection(TreeSet::new));
     if (!fullIds.equals(image.getFullBrokerIds())) {
       LOG.warn("The brokers that refuse producers for lack of disk space are now {}", fullIds);
       pipeline.appendRecords(List.of(new MetadataRecord.SetFullBrokers(List.copyOf(fullIds))));
     }
+  }
+
+  /** The peers of a silent broker can report that it is full, and only it can withdraw that. */
+  private static boolean isFull(
+      ClusterImage image,
+      BrokerRegistration broker,
+      @Nullable BrokerContact contact,
+      Set<Integer> reportedFullIds) {
+    boolean wasFull = image.getFullBrokerIds().contains(broker.brokerId());
+    if (broker.state() == BrokerRegistration.State.FENCED) {
+      return wasFull;
+    }
+    if (contact != null && contact.isAlive()) {
+      return contact.heartbeat().isDiskNearlyFull();
+    }
+    return wasFull || reportedFullIds.contains(broker.brokerId());
+  }
+
+  private static Set<Integer> collectFullPeerIds(Map<Integer, BrokerContact> contacts) {
+    return contacts.values().stream()
+        .filter(BrokerContact::isAlive)
+        .flatMap(contact -> contact.heartbeat().peers().stream())
+        .filter(PeerObservation::isDiskNearlyFull)
+        .map(PeerObservation::brokerId)
+        .collect(Collectors.toSet());
   }
 }

@@ -82,7 +82,7 @@ final class SlowBrokerMaintenance {
                 context.config().failback().assessCapacity(heartbeats.get(brokerId))
                     == Failback.Capacity.HIGH));
     pipeline.appendRecords(ChangeCause.SLOW_BROKER, records);
-    fullBrokers.runRound(heartbeats);
+    fullBrokers.runRound(contacts);
     witnesses.handleHeartbeats(heartbeats.values());
     pipeline.runAfterCommit(this::scheduleRound);
   }

@@ -201,8 +201,10 @@ final class ScriptedBroker implements LocalReplicas {
     var alive = new Observation(Observation.Status.ALIVE, 0);
     var lost = new Observation(Observation.Status.DISCONNECTED, TimeUnit.SECONDS.toNanos(10));
     return Stream.concat(
-            Arrays.stream(reachablePeerIds).mapToObj(peerId -> new PeerObservation(peerId, alive)),
-            Arrays.stream(unreachablePeerIds).mapToObj(peerId -> new PeerObservation(peerId, lost)))
+            Arrays.stream(reachablePeerIds)
+                .mapToObj(peerId -> new PeerObservation(peerId, alive, false)),
+            Arrays.stream(unreachablePeerIds)
+                .mapToObj(peerId -> new PeerObservation(peerId, lost, false)))
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.admin;
 
-import io.quorumlog.protocol.admin.AdminRequest;
 import static io.quorumlog.broker.admin.AdminApisFixture.ORDERS_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.quorumlog.metadata.MetadataRecord.PartitionChange;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.KafkaUuids;
+import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.TopicResult;
 import java.util.Arrays;
 import java.util.List;

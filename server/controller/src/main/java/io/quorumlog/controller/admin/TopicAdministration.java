@@ -1,6 +1,5 @@
 package io.quorumlog.controller.admin;
 
-import java.util.Set;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.common.config.Settings;
@@ -52,6 +51,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntFunction;

@@ -1,6 +1,5 @@
 package io.quorumlog.controller.placement;
 
-import java.util.Set;
 import io.quorumlog.controller.placement.Copysets.LedCopyset;
 import io.quorumlog.metadata.BrokerConfigs;
 import io.quorumlog.metadata.ClusterImage;
@@ -9,6 +8,7 @@ import io.quorumlog.metadata.TopicImage;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -193,7 +193,9 @@ public final class ReplicaPlacer {
   private List<BrokerLocation> deactivateSilentBrokers(List<BrokerLocation> locations) {
     List<BrokerLocation> deactivated =
         locations.stream()
-            .map(broker -> silentBrokerIds.contains(broker.brokerId()) ? broker.asInactive() : broker)
+            .map(
+                broker ->
+                    silentBrokerIds.contains(broker.brokerId()) ? broker.asInactive() : broker)
             .toList();
     return deactivated.stream().anyMatch(BrokerLocation::active) ? deactivated : locations;
   }

@@ -160,7 +160,9 @@ class SlowBrokerDetectorTest {
         IntStream.rangeClosed(1, LAST_PEER_ID)
             .filter(peerId -> peerId != brokerId && brokerId <= LAST_PEER_ID)
             .mapToObj(
-                peerId -> new PeerObservation(peerId, new Observation(Observation.Status.ALIVE, 0)))
+                peerId ->
+                    new PeerObservation(
+                        peerId, new Observation(Observation.Status.ALIVE, 0), false))
             .toList();
     return new Heartbeat(
         brokerId,

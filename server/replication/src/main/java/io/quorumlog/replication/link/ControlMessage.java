@@ -250,6 +250,11 @@ public sealed interface ControlMessage {
   @WireTag(21)
   record DeletionNotice(List<UUID> topicIds) implements ControlMessage {}
 
+  /** From any peer, outside a session: it starts or stops refusing producers for lack of space. */
+  @WireTag(55)
+  @Since(FeatureLevels.RELAYS_FULL_DISKS)
+  record DiskSpace(boolean isNearlyFull) implements ControlMessage {}
+
   /** From any replica, outside a session: asks the receiver to compact below {@code offset}. */
   @WireTag(30)
   record CompactionQuery(PartitionId partitionId, long offset) implements ControlMessage {}

@@ -160,12 +160,15 @@ public final class PeerHealth {
 
   /** Returns what the controllers' failure detector learns of the peer from this broker. */
   PeerObservation getObservation() {
+    PeerLink link = peer.getLink();
     Observation.Status status =
-        peer.getLink() == null
+        link == null
             ? Observation.Status.DISCONNECTED
             : isFrameOverdue() ? Observation.Status.SILENT : Observation.Status.ALIVE;
     return new PeerObservation(
-        peer.getBrokerId(), new Observation(status, loop.getNanos() - lastFrameLoopNanos));
+        peer.getBrokerId(),
+        new Observation(status, loop.getNanos() - lastFrameLoopNanos),
+        link != null && link.isPeerDiskNearlyFull());
   }
 
   /** An outage is not load, so {@code delayNanos} counts only up to the current timeout. */

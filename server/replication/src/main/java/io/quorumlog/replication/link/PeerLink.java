@@ -87,6 +87,8 @@ public final class PeerLink {
   private ControlMessage.TransactionCapacity peerCapacity =
       new ControlMessage.TransactionCapacity(true, 0);
   private ControlMessage.TransactionCapacity reportedCapacity = peerCapacity;
+  private boolean isPeerDiskNearlyFull;
+  private boolean hasReportedFullDisk;
 
   PeerLink(
       ReplicationEnvironment environment,
@@ -226,6 +228,19 @@ public final class PeerLink {
     }
   }
 
+  boolean isPeerDiskNearlyFull() {
+    return isPeerDiskNearlyFull;
+  }
+
+  /** The peer's heartbeats pass it on, because this broker's may reach no controller. */
+  private void reportDiskSpace() {
+    if (environment.store().isDiskNearlyFull() != hasReportedFullDisk
+        && connection.getFeatureLevel() >= FeatureLevels.RELAYS_FULL_DISKS) {
+      hasReportedFullDisk = !hasReportedFullDisk;
+      sendControl(new ControlMessage.DiskSpace(hasReportedFullDisk));
+    }
+  }
+
   public void sendRemoteSummary(long sessionId, RemoteSummary summary) {
     if (connection.getFeatureLevel() >= FeatureLevels.REMOTE_SUMMARIES) {
       sendControl(new ControlMessage.RemoteNotice(sessionId, summary));
@@ -323,6 +338,7 @@ public final class PeerLink {
    * due.
    */
   public void checkTimeouts() {
+    reportDiskSpace();
     snapshotTransfers.sendAckIfAccepting();
     reportTransactionCapacity();
     reportGroupCapacity();
@@ -361,6 +377,7 @@ public final class PeerLink {
         snapshotTransfers.recordReceipt(data);
       }
       case ControlMessage.SnapshotAck ack -> snapshotTransfers.handleAck(ack);
+      case ControlMessage.DiskSpace space -> isPeerDiskNearlyFull = space.isNearlyFull();
       case ControlMessage.ReadRange request -> listener.handleReadRange(this, request);
       case ControlMessage.RangeData data -> listener.handleRangeData(peer, data);
       case ControlMessage.CompactionQuery query -> listener.handleCompactionQuery(this, query);

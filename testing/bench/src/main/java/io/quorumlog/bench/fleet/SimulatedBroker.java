@@ -98,7 +98,8 @@ final class SimulatedBroker implements LocalReplicas {
               peerId,
               silenceNanos == 0
                   ? ALIVE
-                  : new Observation(Observation.Status.DISCONNECTED, silenceNanos)));
+                  : new Observation(Observation.Status.DISCONNECTED, silenceNanos),
+              /* isDiskNearlyFull= */ false));
     }
     return observations;
   }

@@ -209,7 +209,6 @@ class PartialCutTest {
   }
 
   @Test
-  @ExpectedToFail("only the leader's own heartbeats report its full disk")
   void replacesFullLeaderWhileHalfOfBrokersReachNoController() {
     cutHalfOfBrokersFromControllers(Cut.DROP);
     limitFreeSpace(1, RESERVE_BYTES * 9 / 10);
