@@ -13,6 +13,4 @@ The cleaner keeps the file while a log may need it. After the repair it cannot b
 
 **Test.** `DamagedInodeTest`.
 
-**Still open.** A damaged inode of any other file halts the node or prevents its start, until the file system is repaired or the disk is replaced. The other replicas take over.
-Such a file can be neither renamed nor replaced, which the repair of a checkpoint copy and the retention of a WAL or tail file require.
-`DamagedInodeTest.startsWithDamagedInodeOfCheckpointCopy` and `startsWithDamagedInodeOfWalFile` are expected to fail.
+The other files of the store [followed](damaged-inode-stops-broker.md).

@@ -12,6 +12,7 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.VersionedFile;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.file.DamagedInodes;
 import io.quorumlog.storage.file.FileNames;
 import io.quorumlog.storage.producer.ProducerFileSet;
 import io.quorumlog.storage.producer.SpilledProducers;
@@ -66,6 +67,14 @@ record Checkpoint(
 
   /** Two copies, because the loss of the only one would discard every log. */
   static final List<String> FILE_NAMES = List.of("checkpoint-a", "checkpoint-b");
+
+  /**
+   * A start-up that cannot open one copy continues in a new WAL file, and may use that copy's number
+   * again.
+   */
+  private static final Comparator<Checkpoint> OLDEST_FIRST =
+      Comparator.comparingInt((Checkpoint copy) -> copy.walStart.generation())
+          .thenComparingInt(Checkpoint::number);
 
   /** Returns a checkpoint without logs. */
   static Checkpoint createEmpty(WalCursor walStart, boolean hasUnacknowledgedLoss) {
@@ -139,7 +148,7 @@ record Checkpoint(
       return null;
     }
     Checkpoint newest = copies.getFirst();
-    if (copies.size() < FILE_NAMES.size() || copies.getLast().number < newest.number) {
+    if (copies.size() < FILE_NAMES.size() || OLDEST_FIRST.compare(copies.getLast(), newest) < 0) {
       newest.writeCopies(disk);
     }
     if (newest.manifestFile != null) {
@@ -151,23 +160,26 @@ record Checkpoint(
   /**
    * Returns the readable copies, the newest first.
    *
-   * @throws IOException if there is none and a read failed. The device may recover, whereas a start
+   * @throws IOException if there is no current one and a read failed. The device may recover, whereas a start
    *     without a checkpoint deletes every log.
    */
   static List<Checkpoint> readCopies(Disk disk, Consumer<String> onDamage) throws IOException {
     List<Checkpoint> copies = new ArrayList<>();
     IOException readError = null;
+    boolean isLastCopyOutdated = false;
     for (String name : FILE_NAMES) {
-      // Decoding is a large part of a cold start, and the copies differ only after a crash or
-      // damage.
-      if (!copies.isEmpty() && hasContentsOfFirstCopy(disk, name)) {
-        copies.add(copies.getFirst());
-        continue;
-      }
       try {
+        DamagedInodes.checkCopy(disk, name);
+        // Decoding is a large part of a cold start, and the copies differ only after a crash or
+        // damage.
+        if (!copies.isEmpty() && hasContentsOfFirstCopy(disk, name)) {
+          copies.add(copies.getFirst());
+          continue;
+        }
         Checkpoint copy = getFile(name).read(disk);
         if (copy != null) {
           copies.add(copy.loadManifest(disk, onDamage));
+          isLastCopyOutdated = copy.isOutdated(disk, name);
         }
       } catch (MalformedMessageException e) {
         onDamage.accept(String.valueOf(e.getMessage()));
@@ -176,10 +188,10 @@ record Checkpoint(
         }
       }
     }
-    if (copies.isEmpty() && readError != null) {
+    if ((copies.isEmpty() || isLastCopyOutdated) && readError != null) {
       throw readError;
     }
-    copies.sort(Comparator.comparingInt(Checkpoint::number).reversed());
+    copies.sort(OLDEST_FIRST.reversed());
     return copies;
   }
 
@@ -212,10 +224,39 @@ record Checkpoint(
     }
   }
 
+  /** A copy with a damaged inode cannot be replaced, and keeps its temporary file. */
   static void commitTemporaryCopies(Disk disk) throws IOException {
-    for (String name : FILE_NAMES) {
+    for (String name : listReplaceableNames(disk)) {
       getFile(name).commitTemporaryFile(disk);
     }
+  }
+
+  /** Returns whether only one copy can be opened and replaced. */
+  static boolean hasDamagedInode(Disk disk) throws IOException {
+    return listReplaceableNames(disk).size() < FILE_NAMES.size();
+  }
+
+  /** Returns at least one of {@link #FILE_NAMES}, or throws the error of their lookup. */
+  private static List<String> listReplaceableNames(Disk disk) throws IOException {
+    List<String> names = new ArrayList<>(FILE_NAMES);
+    for (String name : FILE_NAMES) {
+      IOException lookupError = DamagedInodes.findLookupError(disk, name);
+      if (lookupError != null && names.remove(name) && names.isEmpty()) {
+        throw lookupError;
+      }
+    }
+    return names;
+  }
+
+  /**
+   * Returns whether later checkpoints, which could not replace this copy {@code name}, have deleted
+   * files that it needs.
+   */
+  private boolean isOutdated(Disk disk, String name) throws IOException {
+    Set<String> names = new HashSet<>(disk.listFiles());
+    return names.contains(getFile(name).getTemporaryName())
+        && !(names.contains(FileNames.getFrameFileName(walStart.generation()))
+            && names.containsAll(listDataFileNames()));
   }
 
   static List<String> listTemporaryNames() {

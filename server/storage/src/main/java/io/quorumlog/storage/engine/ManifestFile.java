@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.storage.file.DamagedInodes;
 import io.quorumlog.storage.file.FileNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,6 +46,10 @@ record ManifestFile(int number, int featureLevel, int sizeBytes, int checksum) {
       try {
         readCopy(disk, name);
       } catch (MalformedMessageException _) {
+        if (DamagedInodes.findLookupError(disk, name) != null) {
+          // The next checkpoint starts another manifest file.
+          continue;
+        }
         // A new file gets other sectors than the damaged one.
         String temporaryName = name + ".tmp";
         try (DiskFile file = disk.openFile(temporaryName)) {
@@ -72,6 +77,7 @@ record ManifestFile(int number, int featureLevel, int sizeBytes, int checksum) {
   }
 
   private ByteBuffer readCopy(Disk disk, String name) throws IOException {
+    DamagedInodes.checkCopy(disk, name);
     if (!disk.containsFile(name)) {
       throw new MalformedMessageException("%s/%s is missing".formatted(disk.getPath(), name));
     }

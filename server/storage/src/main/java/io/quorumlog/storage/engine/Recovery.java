@@ -106,7 +106,9 @@ final class Recovery {
     StoreState state = checkpoint.createState();
     List<WalFrame> frames = new ArrayList<>(checkpoint.tailFrames());
     WalCursor end;
-    boolean hasNewDamage = false;
+    // A copy that cannot be opened may be the newer one, so it must be superseded before any file is
+    // deleted.
+    boolean hasNewDamage = Checkpoint.hasDamagedInode(disk);
     Set<String> retainedNames = new TreeSet<>();
     SkippedData.WalSuffix skippedSuffix = null;
     try (OpenFiles files = new OpenFiles(disk)) {
@@ -168,6 +170,8 @@ final class Recovery {
             Stream.of(disk.listFiles(), liveNames, retainedNames).flatMap(Collection::stream));
     Set<String> badSectorFileNames = retainObsoleteFiles(retainedNames, checkpoint, liveNames);
     WalFileWriter fileWriter = new WalFileWriter(disk, settings, end, buffer);
+    // Retained files with damaged inodes still have their names.
+    liveNames.addAll(retainedNames);
     deleteObsoleteFiles(checkpoint, liveNames, fileWriter, hasNewDamage);
     return new Result(
         disk,
@@ -208,11 +212,12 @@ final class Recovery {
     // A checkpoint reads no WAL file after that of its walStart, and replaces the tail file.
     String liveName = FileNames.getFrameFileName(checkpoint.walStart().generation());
     Set<String> liveNames = new TreeSet<>();
+    List<String> existingNames = disk.listFiles();
     for (String name : names) {
       if (name.equals(liveName)
           || (FileNames.isOpenSegmentName(name) && liveDataNames.contains(name))) {
         liveNames.add(name);
-      } else if (disk.containsFile(name)) {
+      } else if (existingNames.contains(name)) {
         UnreadableFiles.retainFile(disk, name);
       }
     }
@@ -358,6 +363,7 @@ final class Recovery {
     List<Integer> oldGenerations =
         FileNames.listWalGenerations(disk).stream()
             .filter(generation -> generation < checkpoint.walStart().generation())
+            .filter(generation -> !liveNames.contains(FileNames.getFrameFileName(generation)))
             .toList();
     List<String> obsoleteNames =
         new ArrayList<>(

@@ -1,8 +1,10 @@
 package io.quorumlog.storage.file;
 
+import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.runtime.Disk;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +26,7 @@ public final class DamagedInodes {
     try {
       disk.deleteFile(name);
     } catch (IOException e) {
-      if (!isInodeError(e) || !isRepairableFile(name)) {
+      if (!isInodeError(e)) {
         throw e;
       }
       LOG.warn(
@@ -33,14 +35,36 @@ public final class DamagedInodes {
     }
   }
 
+  /**
+   * Returns the error with which the inode of {@code name} fails one lookup, or null if it is intact
+   * or absent. The error may be temporary, so it must not make the caller give up any data. Blocks.
+   */
+  public static @Nullable IOException findLookupError(Disk disk, String name) throws IOException {
+    try {
+      disk.containsFile(name);
+      return null;
+    } catch (IOException e) {
+      if (!isInodeError(e)) {
+        throw e;
+      }
+      return e;
+    }
+  }
+
+  /**
+   * Reports a failed lookup of {@code name}, which has a second copy, as {@link
+   * io.quorumlog.runtime.VersionedFile#read} reports a bad sector. Blocks.
+   */
+  public static void checkCopy(Disk disk, String name) throws IOException {
+    IOException error = findLookupError(disk, name);
+    if (error != null) {
+      throw new MalformedMessageException("cannot open " + error.getMessage(), error);
+    }
+  }
+
   /** A failing device causes the same errors, which only {@link Disk#checkDevice} tells apart. */
   static boolean isInodeError(IOException error) {
     return ERROR_REASONS.stream()
         .anyMatch(reason -> String.valueOf(error.getMessage()).contains(": " + reason));
-  }
-
-  /** Returns false for WAL and tail files, which must be renamed if their batches are skipped. */
-  static boolean isRepairableFile(String name) {
-    return name.startsWith(FileNames.SEGMENT_PREFIX) || name.startsWith(FileNames.PRODUCERS_PREFIX);
   }
 }

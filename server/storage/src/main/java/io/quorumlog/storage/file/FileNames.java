@@ -3,6 +3,8 @@ package io.quorumlog.storage.file;
 import io.quorumlog.runtime.Disk;
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The names of the files in the storage directory. */
@@ -17,6 +19,11 @@ public final class FileNames {
 
   /** Segments that started as open ones are numbered from here, apart from all other files. */
   public static final int FIRST_OPEN_SEGMENT_NUMBER = 1 << 30;
+
+  private static final Pattern NUMBERED_FILE_PATTERN =
+      Pattern.compile(
+          "(?:%s|%s|%s|%s)([0-9]{10})(?:-[ab])?"
+              .formatted(SEGMENT_PREFIX, PRODUCERS_PREFIX, TAIL_PREFIX, MANIFEST_PREFIX));
 
   private FileNames() {}
 
@@ -70,11 +77,15 @@ public final class FileNames {
         .reduce(FIRST_OPEN_SEGMENT_NUMBER, Math::max);
   }
 
-  /** Returns the highest number of a producer file or of a segment that was never open, or 0. */
+  /**
+   * Returns the highest number of a producer, tail or manifest file, or of a segment that was never
+   * open, or 0.
+   */
   public static int findMaxFileNumber(Disk disk) throws IOException {
-    return Stream.concat(
-            listNumbers(disk, SEGMENT_PREFIX).stream(),
-            listNumbers(disk, PRODUCERS_PREFIX).stream())
+    return disk.listFiles().stream()
+        .map(NUMBERED_FILE_PATTERN::matcher)
+        .filter(Matcher::matches)
+        .map(matcher -> Integer.valueOf(matcher.group(1)))
         .filter(number -> number < FIRST_OPEN_SEGMENT_NUMBER)
         .reduce(0, Math::max);
   }

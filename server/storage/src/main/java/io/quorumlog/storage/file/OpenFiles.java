@@ -138,16 +138,11 @@ public final class OpenFiles implements Closeable {
   /**
    * Returns a handle that is valid until the next call.
    *
-   * @throws DamagedDataException if the file is missing, or is a segment or a producer file with a
-   *     damaged inode
+   * @throws DamagedDataException if the file is missing, or has a damaged inode
    */
   public DiskFile getFile(String name) throws IOException {
     if (!filesByName.containsKey(name)) {
-      if (DamagedInodes.isRepairableFile(name)) {
-        openWithBackoff(name);
-      } else {
-        openFile(name);
-      }
+      openWithBackoff(name);
     }
     return Objects.requireNonNull(filesByName.get(name));
   }
@@ -171,6 +166,7 @@ public final class OpenFiles implements Closeable {
         throw e;
       }
       badSectorReadCount++;
+      badSectorFileNames.add(name);
       damagedInodeFileNames.add(name);
       throw new DamagedDataException("cannot open " + e.getMessage(), e);
     }

@@ -13,8 +13,18 @@ public final class UnreadableFiles {
 
   private UnreadableFiles() {}
 
-  /** Renames the obsolete file {@code name}, so that it is neither reused nor deleted. Blocks. */
+  /**
+   * Renames the obsolete file {@code name}, so that it is neither reused nor deleted. One with a
+   * damaged inode keeps its name, and the next start tries again. Blocks.
+   */
   public static void retainFile(Disk disk, String name) throws IOException {
+    IOException lookupError = DamagedInodes.findLookupError(disk, name);
+    if (lookupError != null) {
+      LOG.warn(
+          "A file that may hold the only copy of some batches has a damaged inode, so check the file system before the next start: {}",
+          lookupError.getMessage());
+      return;
+    }
     disk.renameFile(name, PREFIX + name);
     disk.syncDirectory();
     LOG.warn(

@@ -5,6 +5,7 @@ import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.file.DamagedInodes;
 import io.quorumlog.storage.file.FileNames;
 import java.io.Closeable;
 import java.io.IOException;
@@ -106,7 +107,7 @@ public final class WalFileWriter implements Closeable {
   /** Deletes all but {@code keptCount} of the files that wait for reuse. */
   public void deleteSpareFiles(int keptCount) throws IOException {
     while (spareGenerations.size() > keptCount) {
-      disk.deleteFile(FileNames.getFrameFileName(spareGenerations.remove()));
+      DamagedInodes.deleteUnlessDamaged(disk, FileNames.getFrameFileName(spareGenerations.remove()));
     }
   }
 
@@ -119,8 +120,11 @@ public final class WalFileWriter implements Closeable {
     int nextGeneration = cursor.generation() + 1;
     String nextName = FileNames.getFrameFileName(nextGeneration);
     Integer spareGeneration = spareGenerations.peek();
-    if (spareGeneration != null && disk.containsFile(FileNames.getFrameFileName(spareGeneration))) {
-      disk.renameFile(FileNames.getFrameFileName(spareGeneration), nextName);
+    String spareName = spareGeneration == null ? null : FileNames.getFrameFileName(spareGeneration);
+    if (spareName != null
+        && DamagedInodes.findLookupError(disk, spareName) == null
+        && disk.containsFile(spareName)) {
+      disk.renameFile(spareName, nextName);
     }
     // After a failed rename the file stays a spare one, which a full disk then deletes.
     spareGenerations.poll();

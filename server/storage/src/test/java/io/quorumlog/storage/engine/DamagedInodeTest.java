@@ -14,6 +14,8 @@ import io.quorumlog.storage.wal.WalSector;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file that cannot be opened is damaged only if its inode fails while the device works. */
 class DamagedInodeTest {
@@ -190,29 +191,121 @@ class DamagedInodeTest {
     assertFaultLeavesNoDamage();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A file with a damaged inode can be neither renamed nor replaced",
-      withExceptions = StartupException.class)
-  void startsWithDamagedInodeOfCheckpointCopy() {
-    harness.disk.setLookupError(harness.listPaths("checkpoint-a").getFirst(), IO_ERROR);
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint-a", "checkpoint-b"})
+  void startsWithDamagedInodeOfCheckpointCopy(String name) {
+    String path = harness.listPaths(name).getFirst();
+    harness.disk.setLookupError(path, IO_ERROR);
 
     harness.restartAfterPowerLoss();
+
+    assertIntact();
+    List<TestBatch> laterBatches = harness.appendCheckpointed(2, 3, 700);
+    harness.restartAfterPowerLoss();
+    harness.assertContents(2, laterBatches);
+    harness.disk.setLookupError(path, null);
+    harness.restartAfterPowerLoss();
+    assertIntact();
+    harness.assertContents(2, laterBatches);
+    assertThat(harness.simulator.getEventCount("storage.checkpoint_failed")).isZero();
+  }
+
+  @Test
+  void refusesStartWithDamagedInodesOfBothCheckpointCopies() {
+    List<String> paths = harness.listPaths("checkpoint-");
+    paths.forEach(path -> harness.disk.setLookupError(path, IO_ERROR));
+
+    assertThatThrownBy(harness::restartAfterPowerLoss).isInstanceOf(StartupException.class);
+
+    paths.forEach(path -> harness.disk.setLookupError(path, null));
+    harness.restartAfterPowerLoss();
+    assertIntact();
+  }
+
+  @Test
+  void refusesStartFromOutdatedCheckpointCopyWhileTheOtherIsUnreadable() {
+    String firstPath = harness.listPaths("checkpoint-a").getFirst();
+    String secondPath = harness.listPaths("checkpoint-b").getFirst();
+    harness.disk.setLookupError(firstPath, IO_ERROR);
+    harness.restartAfterPowerLoss();
+    List<TestBatch> laterBatches = harness.appendCheckpointed(2, 3, 700);
+    harness.disk.setLookupError(firstPath, null);
+    harness.disk.setLookupError(secondPath, IO_ERROR);
+
+    assertThatThrownBy(harness::restartAfterPowerLoss).isInstanceOf(StartupException.class);
+
+    harness.disk.setLookupError(secondPath, null);
+    harness.restartAfterPowerLoss();
+    harness.assertContents(2, laterBatches);
+  }
+
+  /** The first start cannot see the newer copy, and deletes the segment that only it lists. */
+  @Test
+  void ignoresRecoveredCopyOfInterruptedCheckpoint() throws IOException {
+    List<TestBatch> laterBatches = harness.appendSynced(2, 3, 700);
+    harness.openLog(2).advanceHighWatermark(3);
+    String path = harness.listPaths("checkpoint-a").getFirst();
+    byte[] oldContents = harness.disk.readDurableBytes(path);
+    harness.simulator.waitUntil(
+        "the first copy is replaced",
+        () -> !Arrays.equals(harness.disk.readDurableBytes(path), oldContents));
+    harness.disk.setLookupError(path, IO_ERROR);
+    harness.restartAfterPowerLoss();
+
+    harness.disk.setLookupError(path, null);
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.openLog(2).getDamage()).isEqualTo(PartitionLog.Damage.NONE);
+    harness.assertContents(2, laterBatches);
+  }
+
+  @Test
+  void startsWithDamagedInodeOfWalFile() {
+    List<TestBatch> expected = new ArrayList<>(batches);
+    expected.addAll(harness.appendSynced(0, 1, 100));
+    String path = harness.listPaths(FileNames.WAL_PREFIX).getLast();
+    harness.disk.setLookupError(path, IO_ERROR);
+
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.openLog(0).hasLostTail()).isTrue();
+    harness.assertContents(0, batches);
+    harness.restartAfterPowerLoss();
+    harness.disk.setLookupError(path, null);
+    for (int count = 0; count < 5; count++) {
+      harness.appendCheckpointed(2, 20, 5_000);
+    }
+    harness.restartAfterPowerLoss();
+    harness.assertContents(0, expected);
+  }
+
+  @Test
+  void skipsSpareWalFileWithDamagedInode() {
+    harness.appendCheckpointed(2, 1, 100);
+    List<String> paths = harness.listPaths(FileNames.WAL_PREFIX);
+    assertThat(paths).hasSizeGreaterThan(1);
+    harness.disk.setLookupError(paths.getFirst(), IO_ERROR);
+
+    harness.restartAfterPowerLoss();
+    harness.appendCheckpointed(2, 1, 100);
 
     assertIntact();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A file with a damaged inode can be neither renamed nor replaced",
-      withExceptions = StartupException.class)
-  void startsWithDamagedInodeOfWalFile() {
-    harness.appendSynced(0, 1, 100);
-    harness.disk.setLookupError(harness.listPaths(FileNames.WAL_PREFIX).getLast(), IO_ERROR);
+  void restoresBatchesOfTailFileOnceItsInodeRecovers() {
+    List<TestBatch> uncommitted = harness.appendSynced(2, 3, 100);
+    harness.waitForCheckpoint();
+    String path = harness.listPaths(FileNames.TAIL_PREFIX).getLast();
+    harness.disk.setLookupError(path, IO_ERROR);
 
     harness.restartAfterPowerLoss();
 
-    assertThat(harness.openLog(0).hasLostTail()).isTrue();
+    assertThat(harness.openLog(2).hasUnreadableRange()).isTrue();
+    assertIntact();
+    harness.disk.setLookupError(path, null);
+    harness.restartAfterPowerLoss();
+    harness.assertContents(2, uncommitted);
   }
 
   private void assertFaultLeavesNoDamage() {

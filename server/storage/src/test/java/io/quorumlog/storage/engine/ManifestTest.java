@@ -52,6 +52,20 @@ class ManifestTest {
     assertContentsAfterPowerLoss();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void startsWithDamagedInodeOfEitherCopy(int copyIndex) {
+    startStore(FeatureLevels.LATEST);
+    runRounds(5);
+
+    harness.disk.setLookupError(
+        harness.listPaths(FileNames.MANIFEST_PREFIX).get(copyIndex), "Input/output error");
+
+    assertContentsAfterPowerLoss();
+    runRounds(2);
+    assertContentsAfterPowerLoss();
+  }
+
   @Test
   void reportsLossOfBothCopies() {
     startStore(FeatureLevels.LATEST);
