@@ -10,6 +10,8 @@
 
 Still open: if that fails too, as for a window that only a broker with more memory accepts, the log is compacted only up to that batch until the heap is larger. Copying the batch unchanged was
 rejected: later compactions would no longer know that its records are superseded, and would remove their tombstones.
+Splitting it was considered and not built: without the long window the parts are together as large as the batch that was refused, and repairs and retries rely on replicas having equal batch boundaries.
+Encoding with the batch's own window would double the native memory that decoding it takes, on the broker that has too little.
 
 **Cost.** Such a batch is encoded twice. `storage` now compiles against zstd-jni, which was already on the class path.
 

@@ -10,6 +10,7 @@
 
 **Cost.** After an outage, its space returns up to one checkpoint interval later.
 
-**Limits.** A compaction or a producer rebuild that reads the segment still fails, and aborts the other running jobs.
+**The same in jobs.** A compaction or a producer rebuild that read the segment aborted all running jobs, and the finished compactions that shared its output. Each round repeated that, so those logs were never compacted.
+A read that fails while the device works now abandons only that log's work, until its next request. Failed writes and producer files still abort all jobs.
 
-**Test.** `DamagedInodeTest.cleanerContinuesBesideSegmentWithPersistentError`.
+**Test.** `DamagedInodeTest.cleanerContinuesBesideSegmentWithPersistentError`, `CompactionIsolationTest.compactsOtherLogsOfJobBesideUnopenableSegment` and `ProducerSpillTest.rebuildThatCannotOpenSegmentFailsTheCleanerOnce`.

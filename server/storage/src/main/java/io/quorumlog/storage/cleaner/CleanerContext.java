@@ -1,6 +1,8 @@
 package io.quorumlog.storage.cleaner;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
+import io.quorumlog.runtime.DeviceFailureException;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.storage.StorageSettings;
@@ -14,6 +16,8 @@ import io.quorumlog.storage.state.StoreState;
 import io.quorumlog.storage.state.WalEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What cleaner jobs share. It belongs to the checkpoint worker. */
 record CleanerContext(
@@ -25,6 +29,22 @@ record CleanerContext(
     ProducerFileSet producerFiles,
     SegmentUsage usage,
     SegmentReader reader) {
+  private static final Logger LOG = LoggerFactory.getLogger(CleanerContext.class);
+
+  /**
+   * Reports a read of one log that has failed without damage, such as an open without permission.
+   * The caller abandons its work on that log, and the cleaner continues with the others.
+   *
+   * @throws IOException {@code error}, if the whole device fails
+   */
+  void reportReadFailure(PartitionId partitionId, IOException error) throws IOException {
+    if (error instanceof DeviceFailureException
+        || error.getCause() instanceof DeviceFailureException) {
+      throw error;
+    }
+    LOG.warn("The cleaner skips partition {} until it is readable: {}", partitionId, error.toString());
+    runtime.countEvent("storage.cleaner_failed");
+  }
 
   SegmentWriter createWriter(int fileNumber, ByteBuffer window) throws IOException {
     var writer =

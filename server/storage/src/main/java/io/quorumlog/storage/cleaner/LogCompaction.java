@@ -6,7 +6,6 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
-import io.quorumlog.storage.LogSlice;
 import io.quorumlog.storage.MarkerBatch;
 import io.quorumlog.storage.StorageSettings;
 import io.quorumlog.storage.file.DamagedDataException;
@@ -97,7 +96,7 @@ final class LogCompaction {
   private long committedOffset;
   private long removedTombstoneOffset;
   private boolean hasRetainedTombstones;
-  private boolean hasMetDamage;
+  private boolean hasFailedRead;
 
   /** Whether a batch could not be encoded, so that the copy ends before it. */
   private boolean isBlocked;
@@ -173,10 +172,10 @@ final class LogCompaction {
     long fromOffset = Math.max(log.startOffset, isMapping ? mappedOffset : copiedOffset);
     try {
       readBatches(
-              fromOffset,
-              isMapping ? log.getCheckpointedOffset() : targetOffset,
-              Math.min(maxBytes, MAX_READ_BYTES))
-          .writeTo(batches);
+          fromOffset,
+          isMapping ? log.getCheckpointedOffset() : targetOffset,
+          Math.min(maxBytes, MAX_READ_BYTES),
+          batches);
       while (batches.isReadable() && !isBlocked && (!isMapping || !isCopying())) {
         ByteBuf batch =
             batches.readSlice(BatchHeader.getBatchSizeBytes(batches, batches.readerIndex()));
@@ -257,7 +256,7 @@ final class LogCompaction {
 
   /** Repeats the request, which may then compact the extents after that of {@code offset}. */
   private void handleDamage(long offset, DamagedDataException cause) {
-    hasMetDamage = true;
+    hasFailedRead = true;
     log.markUnreadable(partitionId, offset, cause);
     owner.requestHandler().accept(partitionId, request);
   }
@@ -268,7 +267,7 @@ final class LogCompaction {
   }
 
   private boolean isAbandoned() {
-    return request.permit().isRevoked() || hasMetDamage || !isLogUnchanged();
+    return request.permit().isRevoked() || hasFailedRead || !isLogUnchanged();
   }
 
   private boolean isLogUnchanged() {
@@ -282,22 +281,31 @@ final class LogCompaction {
         && log.hasUnreadableRange() == isLogUnreadable;
   }
 
-  private LogSlice readBatches(long fromOffset, long toOffset, int maxBytes) throws IOException {
-    LogSlice slice =
-        context
-            .reader()
-            .readBatches(
-                partitionId,
-                log.extents,
-                context.segmentSet().getSegments(),
-                new CopiedSlice(fromOffset),
-                toOffset,
-                maxBytes);
-    if (slice.getSizeBytes() == 0) {
+  /** Fills {@code output}, or abandons the compaction if a read fails without damage. */
+  private void readBatches(long fromOffset, long toOffset, int maxBytes, ByteBuf output)
+      throws IOException {
+    try {
+      context
+          .reader()
+          .readBatches(
+              partitionId,
+              log.extents,
+              context.segmentSet().getSegments(),
+              new CopiedSlice(fromOffset),
+              toOffset,
+              maxBytes)
+          .writeTo(output);
+    } catch (DamagedDataException e) {
+      throw e;
+    } catch (IOException e) {
+      context.reportReadFailure(partitionId, e);
+      hasFailedRead = true;
+      return;
+    }
+    if (!output.isReadable()) {
       throw new DamagedDataException(
           "no batch lies between fromOffset=%d and toOffset=%d".formatted(fromOffset, toOffset));
     }
-    return slice;
   }
 
   private void mapBatch(ByteBuf batch, KeyOffsetMap keys) throws IOException {

@@ -119,6 +119,11 @@ final class ProducerRebuild implements CleanerJob {
                         == log.epochs.findEpochOfOffset(part.getLastEndOffset() - 1))
             .forEach(table::addPart);
         offset = intactOffset;
+      } catch (IOException e) {
+        context.reportReadFailure(partitionId, e);
+        log.rebuildFailureOffset = offset;
+        abortJob();
+        return readBytes;
       }
       readBytes += Disk.UNCACHED_ALIGNMENT_BYTES;
       writeFileIfLarge();
@@ -157,6 +162,9 @@ final class ProducerRebuild implements CleanerJob {
     } catch (DamagedDataException _) {
       return context.reader().getBadSectorReadCount() > badSectorReadCount
           || request.skippedBatches().findProducers(offset, findNextIntactOffset()) == null;
+    } catch (IOException _) {
+      // The failure that set rebuildFailureOffset has been reported.
+      return true;
     }
   }
 

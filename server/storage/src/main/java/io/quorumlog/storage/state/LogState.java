@@ -107,7 +107,7 @@ public final class LogState {
 
   public UnreadableRanges unreadable = UnreadableRanges.NONE;
 
-  /** Where a bad sector has stopped a rebuild of the producers, or -1. It is not stored. */
+  /** Where a failed read has stopped a rebuild of the producers, or -1. It is not stored. */
   public long rebuildFailureOffset = -1;
 
   /**

@@ -54,6 +54,30 @@ class CompactionIsolationTest {
     assertThat(readOffsets(0)).as("only the last record stays").containsExactly(59L);
   }
 
+  @Test
+  void compactsOtherLogsOfJobBesideUnopenableSegment() {
+    harness.startStore();
+    appendRecords(2, true, 0, 0);
+    harness.waitForCheckpoint();
+    String path = harness.listPaths(FileNames.SEGMENT_PREFIX).getLast();
+    harness.restartAfterPowerLoss();
+    harness.disk.setLookupError(path, "Permission denied");
+    List.of(0, 1, 3).forEach(index -> appendRecords(index, true, 0, 0));
+    harness.waitForCheckpoint();
+
+    // The first request starts a step at once, and the others then share a job.
+    List.of(0, 1, 2, 3).forEach(index -> harness.openLog(index).requestCompaction(DIRTY_POLICY));
+    harness.waitForCheckpoint();
+    harness.waitForCheckpoint();
+
+    List.of(0, 1, 3).forEach(index -> assertThat(readOffsets(index)).containsExactly(1L));
+    assertThat(harness.damageReports).isEmpty();
+    harness.disk.setLookupError(path, null);
+    assertThat(readOffsets(2)).containsExactly(0L, 1L);
+    compactLog(2);
+    assertThat(readOffsets(2)).containsExactly(1L);
+  }
+
   /** Each log has two blocks, and an offset gap before each. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})

@@ -502,6 +502,28 @@ class ProducerSpillTest {
   }
 
   @Test
+  void rebuildThatCannotOpenSegmentFailsTheCleanerOnce() {
+    runProducers(100);
+    loseProducerFiles();
+    harness.waitForCheckpoint();
+    List<String> paths = harness.listPaths(FileNames.SEGMENT_PREFIX);
+    paths.forEach(path -> harness.disk.setLookupError(path, "Permission denied"));
+    harness.openLog(0).requestProducerRebuild(true);
+    harness.simulator.runFor(StoreHarness.CHECKPOINT_INTERVAL.multipliedBy(6));
+    long failureCount = harness.simulator.getEventCount("storage.cleaner_failed");
+
+    harness.openLog(0).requestProducerRebuild(true);
+    harness.waitForCheckpoint();
+
+    assertThat(harness.simulator.getEventCount("storage.cleaner_failed")).isEqualTo(failureCount);
+    assertThat(harness.openLog(0).hasLostProducers()).isTrue();
+    paths.forEach(path -> harness.disk.setLookupError(path, null));
+    rebuildProducers(true);
+    appends.removeIf(append -> append.partitionIndex() != 0);
+    assertRetriesAreDuplicates();
+  }
+
+  @Test
   void badSectorsInProducerFilesAreDamageAndBlockSnapshotsUntilTheRebuild() {
     runProducers(100);
     harness.waitForCheckpoint();
@@ -512,8 +534,11 @@ class ProducerSpillTest {
     assertThat(harness.readChunks(log.openSnapshot(0))).isNull();
     assertThat(log.hasLostProducers()).isTrue();
     log.requestProducerRebuild(false);
-    // Each read of a bad sector is retried for seconds.
-    harness.simulator.runFor(Duration.ofMinutes(2));
+    // Only the first read of each file backs off, for 3.1 s. A checkpoint publishes the result.
+    int fileCount = harness.listPaths(FileNames.PRODUCERS_PREFIX).size();
+    harness.simulator.runFor(
+        Duration.ofMillis(3_200).multipliedBy(fileCount).plus(StoreHarness.CHECKPOINT_INTERVAL));
+    assertThat(log.hasLostProducers()).isFalse();
     harness.copyLog(0, PARTITION_COUNT);
     assertCopyRecognizesRetries(PARTITION_COUNT);
   }
