@@ -135,6 +135,13 @@ public interface PartitionLog extends ReadableLog {
   boolean hasLostProducers();
 
   /**
+   * Reads the provably intact batches from {@code fromOffset} on of a block at which {@link
+   * #readFromDisk} has failed. The callback may run at once, and gets null or an empty slice if
+   * there are none.
+   */
+  void salvageBatches(long fromOffset, int maxBytes, Consumer<@Nullable LogSlice> callback);
+
+  /**
    * Replaces the batches from {@code fromOffset} on with as many of {@code batches}, which another
    * replica has read there, as provably belong to this log. The callback may run at once, and gets
    * the end of the replaced range, or {@code fromOffset} if none did. The caller must not change

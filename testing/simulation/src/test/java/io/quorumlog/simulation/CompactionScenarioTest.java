@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionScenarioTest {
   private SimulatedCluster cluster =
@@ -160,7 +159,6 @@ class CompactionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("the readable copy of a range may hold records whose tombstones are lost")
   void repairsRangeFromDamagedReplicaThatHasRemovedFewerTombstones() {
     damageReplicasWithDifferentHorizons(2, "value-b", "value-first");
     cluster.getBroker(3).getMachine().getDisk().wipe();
@@ -168,9 +166,31 @@ class CompactionScenarioTest {
     assertRecoveryOfAllRecords();
   }
 
+  /** The tombstone at offset 4 is removed on broker 1, and unreadable on broker 2. */
+  @Test
+  void servesNoDeletedRecordIfItsOnlyTombstoneIsUnreadable() {
+    stopReplicasWithDifferentHorizons(2);
+    corruptValue(1, "value-first");
+    corruptBytesBefore(2, "value-d", /* distanceBytes= */ 80);
+    cluster.getBroker(3).getMachine().getDisk().wipe();
+
+    List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).start());
+    cluster.getSimulator().runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getSimulator().getEventCount("replication.range_unavailable")).isPositive();
+    assertThat(cluster.getSimulator().getEventCount("storage.range_patched")).isZero();
+  }
+
   /** Stops all brokers. Only {@code lowHorizonId} still has the tombstone. */
   private void damageReplicasWithDifferentHorizons(
       int lowHorizonId, String valueWithLowHorizon, String valueWithHighHorizon) {
+    stopReplicasWithDifferentHorizons(lowHorizonId);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      corruptValue(brokerId, brokerId == lowHorizonId ? valueWithLowHorizon : valueWithHighHorizon);
+    }
+  }
+
+  private void stopReplicasWithDifferentHorizons(int lowHorizonId) {
     cluster =
         SimulatedCluster.builder()
             .seed(7)
@@ -197,9 +217,6 @@ class CompactionScenarioTest {
 
     List.of(1, 2, 3).forEach(brokerId -> cluster.getBroker(brokerId).getMachine().losePower());
     cluster.getBroker(lowHorizonId).getMachine().getDisk().restoreSnapshot(snapshot);
-    for (int brokerId = 1; brokerId <= 3; brokerId++) {
-      corruptValue(brokerId, brokerId == lowHorizonId ? valueWithLowHorizon : valueWithHighHorizon);
-    }
   }
 
   private void assertRecoveryOfAllRecords() {
@@ -213,13 +230,17 @@ class CompactionScenarioTest {
   }
 
   private void corruptValue(int brokerId, String value) {
+    corruptBytesBefore(brokerId, value, 0);
+  }
+
+  private void corruptBytesBefore(int brokerId, String value, int distanceBytes) {
     SimulatedDisk disk = cluster.getBroker(brokerId).getMachine().getDisk();
     for (String path : disk.listPaths()) {
       if (path.contains("records/segment-")) {
         int position =
             new String(disk.readDurableBytes(path), StandardCharsets.ISO_8859_1).indexOf(value);
         if (position >= 0) {
-          disk.flipBit(path, position);
+          disk.flipBit(path, position - distanceBytes);
         }
       }
     }

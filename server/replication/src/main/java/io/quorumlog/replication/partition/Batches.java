@@ -33,6 +33,26 @@ final class Batches {
         differentBatchOffsets);
   }
 
+  /** Returns the leading {@code batches} that have a record at every offset from {@code offset} on. */
+  static ByteBuf selectGaplessBatches(ByteBuf batches, long offset) {
+    long nextOffset = offset;
+    int index = 0;
+    while (batches.writerIndex() - index >= BatchHeader.SIZE_BYTES) {
+      int sizeBytes = BatchHeader.getBatchSizeBytes(batches, index);
+      long baseOffset = batches.getLong(index + BatchHeader.BASE_OFFSET);
+      long endOffset = BatchHeader.getEndOffset(batches, index);
+      if (sizeBytes < BatchHeader.SIZE_BYTES
+          || sizeBytes > batches.writerIndex() - index
+          || baseOffset > nextOffset
+          || batches.getInt(index + BatchHeader.RECORD_COUNT) != endOffset - baseOffset) {
+        break;
+      }
+      nextOffset = endOffset;
+      index += sizeBytes;
+    }
+    return batches.slice(0, index);
+  }
+
   /**
    * Returns why the batches of {@code entry} cannot continue {@code log} in {@code leaderEpoch}, or
    * null if they can. Offsets may have gaps only below the high watermark, where logs are

@@ -1,5 +1,6 @@
 package io.quorumlog.replication.partition;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.Timing;
 import io.quorumlog.replication.ReplicationEnvironment;
@@ -58,6 +59,9 @@ public final class RangeRepair {
 
   /** What this repair holds of {@link RepairBudgets#requestedRanges}. */
   private int reservedBytes;
+
+  /** Whether the {@link PrefixCopy} for {@link #offset} has found no source in this round. */
+  private boolean isPrefixUnavailable;
 
   private int patchCount;
 
@@ -134,7 +138,17 @@ public final class RangeRepair {
     if (log == null || offset < startOffset || offset >= log.getEndOffset()) {
       responder.accept(null);
     } else {
-      log.readFromDisk(offset, log.getEndOffset(), maxBytes, responder);
+      log.readFromDisk(
+          offset,
+          log.getEndOffset(),
+          maxBytes,
+          slice -> {
+            if (slice == null) {
+              log.salvageBatches(offset, maxBytes, responder);
+            } else {
+              responder.accept(slice);
+            }
+          });
     }
   }
 
@@ -164,6 +178,7 @@ public final class RangeRepair {
     if (isStopped) {
       return;
     }
+    isPrefixUnavailable = false;
     offset = Math.max(offset, log.getStartOffset());
     long endOffset = Math.min(range.endOffset(), log.getEndOffset());
     if (offset >= endOffset) {
@@ -228,16 +243,29 @@ public final class RangeRepair {
     boolean hasForeignTombstones =
         sourceHorizon > Math.max(log.getTombstoneHorizon(), requestOffset)
             && (sourceHorizon > log.getEndOffset() || !replica.sharesHistory(data.latestEpoch()));
-    if (data.batches().length == 0
+    ByteBuf batches = Unpooled.wrappedBuffer(data.batches());
+    if (!batches.isReadable()
         || hasForeignTombstones
         || (isCopyingPrefix() && sourceHorizon < prefixHorizon)) {
       askNextPeer();
       return;
     }
     resizeReservation(data.batches().length);
+    if (isPrefixUnavailable) {
+      // Batches that hold every offset lack no tombstone, so they do not raise the log's horizon.
+      applyPatch(
+          Batches.selectGaplessBatches(batches, requestOffset),
+          Math.min(sourceHorizon, Math.max(log.getTombstoneHorizon(), requestOffset)),
+          prefixHorizon);
+    } else {
+      applyPatch(batches, sourceHorizon, prefixHorizon);
+    }
+  }
+
+  private void applyPatch(ByteBuf batches, long sourceHorizon, long prefixHorizon) {
     log.patchRange(
         requestOffset,
-        Unpooled.wrappedBuffer(data.batches()),
+        batches,
         sourceHorizon,
         prefixHorizon,
         endOffset -> handlePatchResult(endOffset, sourceHorizon));
@@ -306,7 +334,12 @@ public final class RangeRepair {
         return;
       }
     }
-    if (!isCopyingPrefix() && prefixCopy.prepareCopy(offset)) {
+    if (isCopyingPrefix()) {
+      isPrefixUnavailable = true;
+      requestRange(offset);
+      return;
+    }
+    if (!isPrefixUnavailable && prefixCopy.prepareCopy(offset)) {
       requestRange(prefixCopy.getEndOffset());
       return;
     }

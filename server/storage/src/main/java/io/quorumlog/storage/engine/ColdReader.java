@@ -113,6 +113,25 @@ final class ColdReader {
         planRead(partitionId, log, segments, slice, toOffset, maxBytes), onFilled, onFailure);
   }
 
+  /** Implements {@code PartitionLog.salvageBatches} for an offset in {@code extent}. */
+  void salvageBatches(
+      PartitionId partitionId,
+      Extent extent,
+      List<Segment> segments,
+      long fromOffset,
+      int maxBytes,
+      Consumer<LogSlice> onRead,
+      Consumer<IOException> onFailure) {
+    pool.<LogSlice>submitRead(
+        readers -> {
+          var slice = new CopiedSlice(fromOffset);
+          readers.getSegmentReader().salvageBatches(partitionId, extent, segments, slice, maxBytes);
+          return slice;
+        },
+        onRead,
+        onFailure);
+  }
+
   /** Lets consumers' reads yield to WAL syncs. */
   void recordSync(long durationNanos) {
     pool.recordSync(durationNanos);

@@ -9,6 +9,7 @@ import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import io.quorumlog.storage.TimestampScan;
 import io.quorumlog.storage.file.DamagedDataException;
+import io.quorumlog.storage.state.Extent;
 import io.quorumlog.storage.state.LogState;
 import io.quorumlog.storage.state.TailIndex;
 import io.quorumlog.storage.state.TimestampScans;
@@ -139,6 +140,33 @@ final class PartitionReader {
               handleReadFailure(plannedResetCount, state.locateDamage(fromOffset), error);
               callback.accept(null);
             });
+  }
+
+  void salvageBatches(long fromOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
+    Extent extent =
+        state.extents.stream()
+            .filter(candidate -> candidate.endOffset() > fromOffset)
+            .findFirst()
+            .orElse(null);
+    if (extent == null || fromOffset < state.startOffset) {
+      callback.accept(null);
+      return;
+    }
+    int plannedResetCount = resetCount;
+    store
+        .getColdReader()
+        .salvageBatches(
+            partitionId,
+            extent,
+            store.getCheckpointSegments().getSegments(checkpointNumber),
+            fromOffset,
+            maxBytes,
+            slice ->
+                callback.accept(
+                    resetCount == plannedResetCount && fromOffset >= state.startOffset
+                        ? slice
+                        : null),
+            _ -> callback.accept(null));
   }
 
   void readShared(

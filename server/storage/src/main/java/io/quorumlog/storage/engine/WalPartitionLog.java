@@ -267,6 +267,11 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
+  public void salvageBatches(long fromOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
+    reader.salvageBatches(fromOffset, maxBytes, callback);
+  }
+
+  @Override
   public void readShared(
       long fromOffset, long toOffset, int maxBytes, Consumer<@Nullable LogSlice> callback) {
     checkRange("fromOffset", fromOffset, state.startOffset, state.endOffset);

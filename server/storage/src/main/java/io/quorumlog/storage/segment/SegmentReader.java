@@ -194,6 +194,31 @@ public final class SegmentReader implements Closeable {
     return checkBatches(segment, block, readBytes(segment, block, readAheadBytes, true));
   }
 
+  /** Fills the empty {@code slice} from {@code extent} as {@code PartitionLog.salvageBatches} does. */
+  public void salvageBatches(
+      PartitionId partitionId,
+      Extent extent,
+      List<Segment> segments,
+      SliceBuilder slice,
+      int maxBytes)
+      throws IOException {
+    long fromOffset = slice.getEndOffset();
+    visitBlocks(
+        Segment.selectSegments(segments, extent),
+        partitionId,
+        fromOffset,
+        (segment, block) -> {
+          ByteBuf bytes = Unpooled.wrappedBuffer(loadBytes(segment, block, 0, true));
+          slice.addBatches(
+              BlockSalvage.selectIntactBatches(bytes, block, fromOffset),
+              extent.endOffset(),
+              maxBytes);
+          return false;
+        });
+    // Later reads must reach the device, which may have recovered.
+    clearCache();
+  }
+
   /** Returns the verified bytes of {@code block}, whatever they encode. */
   public ByteBuf readBytes(Segment segment, SegmentBlock block, int readAheadBytes)
       throws IOException {
