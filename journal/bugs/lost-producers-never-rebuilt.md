@@ -11,9 +11,16 @@ idempotent producer. Its compactions never completed. No scrub read the producer
 unreadable batches only if the partition has no other replica. Each scrub pass merges all producer files, which rewrites both copies.
 
 **Cost:** Batches that memory cannot classify are refused, retriably, until the log has been read at the cleaner's rate. Of the producers whose
-batches are deleted, only the latest that the old files still hold remain. A retry of another is stored again, as an `@ExpectedToFail` test of `SpilledProducerTest` shows.
-Refusing unknown producers was not built: such a retry looks like an idle producer's next batch, which a partition without another replica would then refuse for ever.
+batches are deleted, only the latest that the old files still hold remain. A retry of another was stored again, although the stopped followers still knew it.
 
-**Test:** `SpilledProducerTest.leaderAloneInItsIsrRebuildsLostProducers`; in `ProducerSpillTest`,
+**Second fix:** Below the min ISR nothing is written, so a rebuild that may omit producers now waits. A returning follower takes over, and the log is copied from it. The rebuild starts once the min ISR permits writes,
+or a follower needs a snapshot or a repair. A long copy then takes no optional snapshot, for which the follower would discard its state.
+
+**Its cost:** The log is copied whole, and with only one follower back, writes wait for that. Meanwhile the log counts as damaged: it is not compacted, and after a restart it leads only once another ELR member runs, or by `recover`.
+
+**Still open:** A replica that must accept writes alone, or fill an empty follower, stores such a retry again, as an `@ExpectedToFail` test of `SpilledProducerTest` shows. Refusing unknown producers was not built:
+the retry looks like a producer's first batch or an idle one's next, and after a sequence error clients send the same records under a new epoch.
+
+**Test:** the `leaderAloneInItsIsr` cases of `SpilledProducerTest`; in `ProducerSpillTest`,
 `rebuildsProducersAroundUnreadableBatchesOnlyOnRequest`, `compactionThatFindsLostProducersSucceedsAfterTheirRebuild` and
 `scrubReplacesDamagedCopyBeforeTheOtherFails`.

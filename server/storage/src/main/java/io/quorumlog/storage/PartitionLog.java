@@ -134,6 +134,9 @@ public interface PartitionLog extends ReadableLog {
    */
   boolean hasLostProducers();
 
+  /** Returns whether the lost producer state may be of batches that this log no longer holds. */
+  boolean mayRebuildOmitProducers();
+
   /**
    * Reads the provably intact batches from {@code fromOffset} on of a block at which {@link
    * #readFromDisk} has failed. The callback may run at once, and gets null or an empty slice if

@@ -52,6 +52,8 @@ final class FollowerProgress implements Follower, PeerReplica {
    */
   private boolean isLeaderLogVerified;
 
+  private boolean isAwaitingStart;
+
   /** Whether writes have waited too long for a session that is not live. */
   private boolean stalled;
 
@@ -313,6 +315,15 @@ final class FollowerProgress implements Follower, PeerReplica {
   @Override
   public boolean hasReportedIntactLog() {
     return reportedIntact;
+  }
+
+  /** Returns whether the last reconciliation has led to a snapshot or a repair that is still due. */
+  boolean isAwaitingStart() {
+    return isAwaitingStart;
+  }
+
+  void setAwaitingStart(boolean isAwaitingStart) {
+    this.isAwaitingStart = isAwaitingStart;
   }
 
   boolean isLeaderLogVerified() {

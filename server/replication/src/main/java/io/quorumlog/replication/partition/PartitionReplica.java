@@ -490,6 +490,13 @@ public final class PartitionReplica implements Replica {
     }
   }
 
+  /** Returns whether this leader accepts no write, and no follower waits for it to be intact. */
+  boolean canAwaitSuccessor() {
+    return leader != null
+        && leader.getIsr().isBelowMinimum()
+        && leader.getFollowers().stream().noneMatch(FollowerProgress::isAwaitingStart);
+  }
+
   void completeProducerRepair() {
     producerRepair = null;
     if (leader != null) {

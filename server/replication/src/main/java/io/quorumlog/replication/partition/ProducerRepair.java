@@ -7,7 +7,7 @@ import io.quorumlog.replication.ReplicationEnvironment;
 /**
  * Watches a log that has lost producer state until it is repaired. A new copy from another leader
  * restores the most, so the state is rebuilt from the log's own batches only if no other replica is
- * in sync to take over.
+ * in sync to take over. An incomplete rebuild waits until a write or a follower needs it.
  */
 final class ProducerRepair {
   private final ReplicationEnvironment environment;
@@ -32,7 +32,9 @@ final class ProducerRepair {
       return;
     }
     PartitionState state = replica.getState();
-    if (state.leaderId() == environment.brokerId() && Integer.bitCount(state.isrMask()) == 1) {
+    if (state.leaderId() == environment.brokerId()
+        && Integer.bitCount(state.isrMask()) == 1
+        && !(replica.getLog().mayRebuildOmitProducers() && replica.canAwaitSuccessor())) {
       // Another replica may yet supply an unreadable batch, and with it a producer.
       replica.getLog().requestProducerRebuild(state.replicas().length == 1);
     }

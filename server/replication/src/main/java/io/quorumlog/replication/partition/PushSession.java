@@ -194,6 +194,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     finishOpening();
     state = State.LIVE;
     isStarted = true;
+    follower.setAwaitingStart(false);
     sendRemoteSummary();
     follower.handleDamageReport(false);
     if (sentOffset < log.getEndOffset()) {
@@ -256,6 +257,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
           position.getEarliestOffset(), position.startOffset(), position.highWatermark());
     }
     ControlMessage answer = Reconciliation.answerPosition(log, position);
+    follower.setAwaitingStart(answer instanceof ControlMessage.Start);
     if (!(answer instanceof ControlMessage.Start start)) {
       link.sendControl(answer);
     } else if (position.unreadable()) {
@@ -460,6 +462,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
     ReplicationConfig config = follower.getConfig();
     return leader.getStoredFeatureLevel() >= FeatureLevels.BLOCK_ENTRIES
         && !follower.isElectable()
+        && !leader.getLog().hasLostProducers()
         && log.estimateBytesFrom(fromOffset)
             >= (fromOffset <= log.getStartOffset()
                 ? config.chunkBytes() / 16
@@ -519,6 +522,7 @@ final class PushSession implements SendSession, CatchUpSession, SnapshotTransfer
 
   private void sendStart(ControlMessage.Start start) {
     isStarted = true;
+    follower.setAwaitingStart(false);
     ignoredEntryCount = unackedEntryCount;
     sentOffset = start.offset();
     caughtUpOffset = start.caughtUpOffset();

@@ -231,6 +231,13 @@ final class WalPartitionLog implements PartitionLog {
   }
 
   @Override
+  public boolean mayRebuildOmitProducers() {
+    // The state of an abandoned snapshot belongs to a history that has ended.
+    return !state.snapshot.isAbandoned()
+        && (getCompactedOffset() > 0 || state.lastGapEndOffset > 0);
+  }
+
+  @Override
   public SequenceCheck checkSequence(
       long producerId,
       short producerEpoch,

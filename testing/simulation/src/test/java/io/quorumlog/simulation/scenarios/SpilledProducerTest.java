@@ -103,9 +103,8 @@ class SpilledProducerTest {
     }
   }
 
-  /** About a third of the seeds store the retry again. */
+  /** After a rebuild, about a third of the seeds store the retry again. */
   @Test
-  @ExpectedToFail("the rebuild reads the producers from the batches that the log still has")
   void leaderAloneInItsIsrRecognizesRetryOfDeletedBatchAfterLosingProducers() {
     for (int seed = 1; seed <= 20; seed++) {
       scenario = new Scenario(createBuilder().build(new Simulator(seed)));
@@ -113,7 +112,53 @@ class SpilledProducerTest {
     }
   }
 
+  @Test
+  void leaderAloneInItsIsrRebuildsProducersForEmptyFollowers() {
+    loseProducersOfDeletedBatches();
+    assertThat(scenario.getEventCount("storage.producers_rebuilt")).isZero();
+    List.of(2, 3).forEach(brokerId -> scenario.getDisk(brokerId).wipe());
+
+    scenario.startBrokers(2, 3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(produceWithRetries(createBatch(PRODUCER_COUNT, 0))).isEqualTo(PRODUCER_COUNT);
+  }
+
+  @Test
+  void leaderAloneInItsIsrRebuildsProducersForWrites() {
+    loseProducersOfDeletedBatches();
+
+    lowerMinIsr();
+
+    assertThat(produceWithRetries(createBatch(PRODUCER_COUNT, 0))).isEqualTo(PRODUCER_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("no reachable replica knows the batch, which looks like a producer's first")
+  void soleWritableReplicaRecognizesRetriesOfDeletedBatchesAfterLosingProducers() {
+    List<ProducerBatch> batches = loseProducersOfDeletedBatches();
+
+    lowerMinIsr();
+
+    for (int id = 0; id < PRODUCER_COUNT; id++) {
+      assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
+    }
+  }
+
+  private void lowerMinIsr() {
+    new RecoveryScenario(scenario).configureTopic("min.insync.replicas", "1");
+  }
+
   private void checkRetryOfDeletedBatchAfterLosingProducers() {
+    List<ProducerBatch> batches = loseProducersOfDeletedBatches();
+    scenario.startBrokers(2, 3);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(produceWithRetries(batches.getFirst())).isZero();
+  }
+
+  /** Leaves broker 1 alone in the ISR. */
+  private List<ProducerBatch> loseProducersOfDeletedBatches() {
     List<ProducerBatch> batches = produceFirstBatches(0, PRODUCER_COUNT);
     scenario.client.deleteRecords(1, scenario.partition, PRODUCER_COUNT, _ -> {});
     scenario.runForMillis(1000);
@@ -122,10 +167,7 @@ class SpilledProducerTest {
     truncateProducerFiles(1);
     getPartitionLog(1).checkSequenceOnDisk(0, (short) 0, 0, 0, _ -> {});
     scenario.runForMillis(10_000);
-    scenario.startBrokers(2, 3);
-    scenario.waitForIsr(1, 2, 3);
-
-    assertThat(produceWithRetries(batches.getFirst())).isZero();
+    return batches;
   }
 
   @Test
