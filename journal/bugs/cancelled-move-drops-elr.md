@@ -11,5 +11,7 @@
 **Cost.** Such a move becomes final one heartbeat earlier.
 
 **Limits.** A new target in that interval, or a cancellation after the leader was fenced in it, does not restore the ELR. The partition then relies on the leader, as it would after the completion.
+Refusing the new target was rejected: the move then completes and deletes the other logs, which `recover` could otherwise elect. Completing the move in the entry that releases the ELR would only bring that result forward.
+Restoring the ELR needs its former members, and a proof that nothing was committed since, neither of which is stored.
 
-**Test.** `ReassignmentTest`: `refusesCancellationOfMoveToSoleIsrMemberAfterElrRelease` and `cancelsMoveToSoleIsrMemberBeforeElrRelease`.
+**Test.** `ReassignmentTest`: `refusesCancellationOfMoveToSoleIsrMemberAfterElrRelease`, `cancelsMoveToSoleIsrMemberBeforeElrRelease` and `keepsLogsAtNewTargetAfterElrRelease`. `electsReleasedElrMemberAfterNewTarget` is expected to fail.

@@ -23,6 +23,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves of the partition on brokers 1, 2 and 3, under faults and throttles. */
 class ReassignmentTest {
@@ -155,6 +156,34 @@ class ReassignmentTest {
     produceValues(1);
     scenario.startBrokers(2, 3);
     scenario.assertReplicasHold(values);
+  }
+
+  /** A refusal would let the move complete, which deletes the logs of brokers 2 and 3. */
+  @Test
+  void keepsLogsAtNewTargetAfterElrRelease() {
+    loseSoleIsrMemberAfterNewTarget();
+
+    assertThat(scenario.getState().replicas()).containsExactly(1, 2, 3);
+    assertThat(scenario.getLog(2).getEndOffset()).isEqualTo(values.size());
+  }
+
+  @Test
+  @ExpectedToFail("the metadata does not record that nothing was committed since the release")
+  void electsReleasedElrMemberAfterNewTarget() {
+    loseSoleIsrMemberAfterNewTarget();
+
+    assertThat(scenario.getState().leaderId()).isIn(2, 3);
+  }
+
+  private void loseSoleIsrMemberAfterNewTarget() {
+    scenario.crashAndFence(2);
+    scenario.crashAndFence(3);
+    reassign(1);
+    scenario.cluster.waitUntil("the ELR is released", () -> scenario.getState().elrMask() == 0);
+    assertThat(reassign(1, 2, 3)).isEqualTo(Errors.NONE);
+    scenario.crashAndFence(1);
+    scenario.startBrokers(2, 3);
+    scenario.runForMillis(5000);
   }
 
   @Test
