@@ -20,4 +20,4 @@ A copy that cannot be replaced may become readable again, which needs two rules:
 
 **Still open.** A damaged inode of a file outside `records`, of a `skipped-NUMBER` or of a temporary file stops the node, and so does any failed sync. The other replicas take over.
 
-**Test.** `DamagedInodeTest`, and `ManifestTest.startsWithDamagedInodeOfEitherCopy`. All are simulated.
+**Test.** `DamagedInodeTest`, and `ManifestTest.startsWithDamagedInodeOfEitherCopy`. In one run on ext4, a broker rejoined and served all records after flipped bits in the inodes of one checkpoint copy and all WAL files.

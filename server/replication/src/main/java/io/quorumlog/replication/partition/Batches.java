@@ -33,7 +33,9 @@ final class Batches {
         differentBatchOffsets);
   }
 
-  /** Returns the leading {@code batches} that have a record at every offset from {@code offset} on. */
+  /**
+   * Returns the leading {@code batches} that have a record at every offset from {@code offset} on.
+   */
   static ByteBuf selectGaplessBatches(ByteBuf batches, long offset) {
     long nextOffset = offset;
     int index = 0;

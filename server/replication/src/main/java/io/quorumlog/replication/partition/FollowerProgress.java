@@ -317,7 +317,9 @@ final class FollowerProgress implements Follower, PeerReplica {
     return reportedIntact;
   }
 
-  /** Returns whether the last reconciliation has led to a snapshot or a repair that is still due. */
+  /**
+   * Returns whether the last reconciliation has led to a snapshot or a repair that is still due.
+   */
   boolean isAwaitingStart() {
     return isAwaitingStart;
   }

@@ -42,7 +42,8 @@ record CleanerContext(
         || error.getCause() instanceof DeviceFailureException) {
       throw error;
     }
-    LOG.warn("The cleaner skips partition {} until it is readable: {}", partitionId, error.toString());
+    LOG.warn(
+        "The cleaner skips partition {} until it is readable: {}", partitionId, error.toString());
     runtime.countEvent("storage.cleaner_failed");
   }
 

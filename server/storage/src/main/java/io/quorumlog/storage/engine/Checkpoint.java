@@ -69,8 +69,8 @@ record Checkpoint(
   static final List<String> FILE_NAMES = List.of("checkpoint-a", "checkpoint-b");
 
   /**
-   * A start-up that cannot open one copy continues in a new WAL file, and may use that copy's number
-   * again.
+   * A start-up that cannot open one copy continues in a new WAL file, and may use that copy's
+   * number again.
    */
   private static final Comparator<Checkpoint> OLDEST_FIRST =
       Comparator.comparingInt((Checkpoint copy) -> copy.walStart.generation())
@@ -160,8 +160,8 @@ record Checkpoint(
   /**
    * Returns the readable copies, the newest first.
    *
-   * @throws IOException if there is no current one and a read failed. The device may recover, whereas a start
-   *     without a checkpoint deletes every log.
+   * @throws IOException if there is no current one and a read failed. The device may recover,
+   *     whereas a start without a checkpoint deletes every log.
    */
   static List<Checkpoint> readCopies(Disk disk, Consumer<String> onDamage) throws IOException {
     List<Checkpoint> copies = new ArrayList<>();

@@ -106,7 +106,8 @@ final class Recovery {
     StoreState state = checkpoint.createState();
     List<WalFrame> frames = new ArrayList<>(checkpoint.tailFrames());
     WalCursor end;
-    // A copy that cannot be opened may be the newer one, so it must be superseded before any file is
+    // A copy that cannot be opened may be the newer one, so it must be superseded before any file
+    // is
     // deleted.
     boolean hasNewDamage = Checkpoint.hasDamagedInode(disk);
     Set<String> retainedNames = new TreeSet<>();

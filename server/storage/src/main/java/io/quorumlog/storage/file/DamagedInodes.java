@@ -36,8 +36,9 @@ public final class DamagedInodes {
   }
 
   /**
-   * Returns the error with which the inode of {@code name} fails one lookup, or null if it is intact
-   * or absent. The error may be temporary, so it must not make the caller give up any data. Blocks.
+   * Returns the error with which the inode of {@code name} fails one lookup, or null if it is
+   * intact or absent. The error may be temporary, so it must not make the caller give up any data.
+   * Blocks.
    */
   public static @Nullable IOException findLookupError(Disk disk, String name) throws IOException {
     try {

@@ -194,7 +194,9 @@ public final class SegmentReader implements Closeable {
     return checkBatches(segment, block, readBytes(segment, block, readAheadBytes, true));
   }
 
-  /** Fills the empty {@code slice} from {@code extent} as {@code PartitionLog.salvageBatches} does. */
+  /**
+   * Fills the empty {@code slice} from {@code extent} as {@code PartitionLog.salvageBatches} does.
+   */
   public void salvageBatches(
       PartitionId partitionId,
       Extent extent,

@@ -107,7 +107,8 @@ public final class WalFileWriter implements Closeable {
   /** Deletes all but {@code keptCount} of the files that wait for reuse. */
   public void deleteSpareFiles(int keptCount) throws IOException {
     while (spareGenerations.size() > keptCount) {
-      DamagedInodes.deleteUnlessDamaged(disk, FileNames.getFrameFileName(spareGenerations.remove()));
+      DamagedInodes.deleteUnlessDamaged(
+          disk, FileNames.getFrameFileName(spareGenerations.remove()));
     }
   }
 

@@ -17,7 +17,8 @@ class BlockSalvageTest {
 
   private final ByteBuf original = encodeBatches(/* timestampMillis= */ 1);
   private final int batchBytes = original.writerIndex() / BATCH_COUNT;
-  private final SegmentBlock block = createBlock(SegmentBlock.computeChecksum(original.nioBuffer()));
+  private final SegmentBlock block =
+      createBlock(SegmentBlock.computeChecksum(original.nioBuffer()));
 
   @Test
   void returnsExactlyTheIntactBatchesAfterDamageOfAnyByte() {
