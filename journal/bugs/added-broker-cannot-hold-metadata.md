@@ -6,7 +6,7 @@
 
 **Cause.** Only the growth of metadata was compared with the heaps, and not the arrival of a heap.
 
-**Fix.** A broker without records, whose directory is not registered, loads the current metadata before it registers. It exits with both sizes if the metadata alone exceeds five eighths of its heap.
+**Fix.** A broker with a heap below 4 GiB and without records, whose directory is not registered, loads the current metadata before it registers. It exits with both sizes if the metadata alone exceeds five eighths of its heap.
 
 Keeping it fenced was not built, because placement gives replicas to fenced brokers too. Nor was a check by the controller: a new broker sends its registration before it knows the feature level, so that request cannot have a new field.
 

@@ -118,12 +118,15 @@ final class Registrar {
     startFirstRequest();
   }
 
-  /** A registered broker gets replicas, and its heap limits all metadata, even while it is down. */
+  /** A registered broker gets replicas, and its heap limits all metadata, even while it is down. The
+   * largest default heap needs no check, because it holds many times the design size.
+   */
   private void startFirstRequest() {
     BrokerRegistration previous = metadata.getImage().getBroker(identity.nodeId());
     if (metadata.getClusterId() == null) {
       loop.schedule(ControllerChannel.RETRY_DELAY_NANOS, this::startFirstRequest);
     } else if (lastLeaderEpoch >= 0
+        || runtime.getMaxHeapBytes() >= MemoryBudget.LARGE.heapBytes()
         || (previous != null && previous.directoryId().equals(identity.directoryId()))) {
       sendRequest();
     } else {
