@@ -183,7 +183,6 @@ observations from before feature level 4.
 
 These were seen in a model's review of the code, and have not been reproduced:
 
-- A KafkaJS retry above 1.6 MB on a 512 MiB broker may be refused repeatedly if its producer's state is only on disk.
 - A compaction that reads a segment with a persistent error other than damage aborts the cleaner's running jobs.
 - One invalid TLS file blocks the reload of the other listeners and of the secret.
 

@@ -222,6 +222,11 @@ public interface Replica {
       return false;
     }
 
+    /** Identifies the request, if its client repeats all its batches after the refusal of one. */
+    default @Nullable Object getIndivisibleRequest() {
+      return null;
+    }
+
     /** Returns the base offsets of the stored batches in which a comparison found other records. */
     default Set<Long> getDifferentBatchOffsets() {
       return Set.of();

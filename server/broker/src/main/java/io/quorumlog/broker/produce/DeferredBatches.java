@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.replication.BatchQueueLimit;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
@@ -144,7 +145,7 @@ final class DeferredBatches {
       append.refuseBatch(Errors.NOT_LEADER_OR_FOLLOWER, null);
       return;
     }
-    if (!limit.admitBatch(append.request)) {
+    if (!limit.admitBatch(append)) {
       runtime.countEvent("broker.produce_deferral_overflow");
       append.refuseBatch(
           isLeader ? Errors.REQUEST_TIMED_OUT : Errors.NOT_LEADER_OR_FOLLOWER,

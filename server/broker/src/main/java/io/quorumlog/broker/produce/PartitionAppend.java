@@ -174,6 +174,11 @@ final class PartitionAppend implements Replica.AppendCallback {
   }
 
   @Override
+  public @Nullable Object getIndivisibleRequest() {
+    return request.context.getClientBehavior().repeatsWholeRequest() ? request : null;
+  }
+
+  @Override
   public boolean isOldestPendingBatch() {
     return request.sequenceGaps.isOldestPendingBatch(this);
   }

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.produce;
 
+import io.quorumlog.replication.BatchQueueLimit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -59,7 +60,7 @@ final class RetryComparisons {
       if (stored.baseOffset() == equalBatchOffset || hasEqualBytesInMemory(batch, stored)) {
         return false;
       }
-      if (!limit.admitBatch(append.request)) {
+      if (!limit.admitBatch(append)) {
         append.refuseBatch(
             Errors.REQUEST_TIMED_OUT,
             "retries of %d bytes await their comparison with stored batches"

@@ -1,5 +1,7 @@
 package io.quorumlog.replication.partition;
 
+import io.quorumlog.replication.Replica;
+import io.quorumlog.replication.BatchQueueLimit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.runtime.MemoryBudget;
@@ -10,24 +12,23 @@ public final class HeldBatches {
   /** Charged for each batch, so that the byte limit also bounds the count. */
   private static final int OVERHEAD_BYTES = 512;
 
-  private final long maxHeldBytes;
-  private long heldBytes;
+  private final BatchQueueLimit limit;
 
   public HeldBatches(MemoryBudget budget) {
-    this.maxHeldBytes = budget.getLimitBytes(MemoryBudget.Pool.DEFERRED_BATCHES) / 2;
+    this.limit = new BatchQueueLimit(budget.getLimitBytes(MemoryBudget.Pool.DEFERRED_BATCHES) / 2);
   }
 
   /** Returns a copy of {@code batch}, or null at the limit. */
-  @Nullable ByteBuf holdBatch(ByteBuf batch) {
-    if (heldBytes >= maxHeldBytes) {
+  @Nullable ByteBuf holdBatch(ByteBuf batch, Replica.AppendCallback append) {
+    if (!limit.admitBatch(append)) {
       return null;
     }
-    heldBytes += batch.readableBytes() + OVERHEAD_BYTES;
+    limit.addBytes(batch.readableBytes() + OVERHEAD_BYTES);
     return Unpooled.copiedBuffer(batch);
   }
 
   /** Ends the charge for {@code copy}, which stays readable. */
   void releaseBatch(ByteBuf copy) {
-    heldBytes -= copy.writerIndex() + OVERHEAD_BYTES;
+    limit.addBytes(-(copy.writerIndex() + OVERHEAD_BYTES));
   }
 }

@@ -377,7 +377,7 @@ public final class LeaderState implements PartitionLeader {
 
   /** A producer's later batches take the same path until the first is appended, in their order. */
   private void checkSequenceOnDisk(ByteBuf batch, Replica.AppendCallback callback) {
-    ByteBuf copy = services.heldBatches().holdBatch(batch);
+    ByteBuf copy = services.heldBatches().holdBatch(batch, callback);
     if (copy == null) {
       WaitingRequests.failAppend(callback, Errors.REQUEST_TIMED_OUT);
       return;

@@ -348,7 +348,7 @@ final class LeaderTransactions {
 
   private void holdBatch(
       List<HeldBatch> heldBatches, ByteBuf batch, Replica.AppendCallback callback) {
-    ByteBuf copy = services.heldBatches().holdBatch(batch);
+    ByteBuf copy = services.heldBatches().holdBatch(batch, callback);
     if (copy == null) {
       refuseBatch(callback, Errors.REQUEST_TIMED_OUT);
     } else {

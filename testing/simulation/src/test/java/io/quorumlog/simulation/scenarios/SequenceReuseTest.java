@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.scenarios;
 
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.coordinator.state.ProducerIdentity;
@@ -287,17 +288,21 @@ class SequenceReuseTest {
 
   /** KafkaJS repeats the whole request. Compressed batches also wait for their validation. */
   @ParameterizedTest
-  @ValueSource(strings = {"none", "gzip"})
-  void acknowledgesEachAttemptOfRequestThatExceedsQueueLimits(String codecName) {
+  @CsvSource({"none, false", "gzip, false", "none, true"})
+  void acknowledgesEachAttemptOfRequestThatExceedsQueueLimits(
+      String codecName, boolean spillsProducers) {
     scenario.crashAndFence(1);
+    if (spillsProducers) {
+      scenario.cluster.getBroker(1).setSetting("log.cache.bytes", "2048");
+    }
     scenario.getMachine(1).setMemoryBudget(new MemoryBudget(128 << 20, 128 << 20));
     scenario.startBrokers(1);
     scenario.waitUntilConverged();
     scenario.electLeaders(4, ElectionType.PREFERRED);
     assertThat(scenario.waitForLeader()).isEqualTo(1);
-    var batches = new MemoryRecords[40];
+    var batches = new MemoryRecords[spillsProducers ? 200 : 40];
     for (int index = 0; index < batches.length; index++) {
-      byte[] value = new byte[100_000];
+      byte[] value = new byte[4_000_000 / batches.length];
       new Random(index).nextBytes(value);
       batches[index] =
           MemoryRecords.withIdempotentRecords(
@@ -311,7 +316,9 @@ class SequenceReuseTest {
 
     for (int attempt = 0; attempt < 3; attempt++) {
       assertStoresAllAtOffsetZero(batches);
+      scenario.runForMillis(spillsProducers ? 3000 : 0);
     }
+    assertThat(scenario.getEventCount("storage.producer_lookup") > 0).isEqualTo(spillsProducers);
   }
 
   @Test
@@ -478,6 +485,7 @@ class SequenceReuseTest {
             .setName(topicName)
             .setNumPartitions(-1)
             .setReplicationFactor((short) -1);
+    topic.configs().add(new CreatableTopicConfig().setName("retention.ms").setValue("-1"));
     for (int index = 0; index < partitionCount; index++) {
       topic
           .assignments()

@@ -1,4 +1,4 @@
-package io.quorumlog.broker.produce;
+package io.quorumlog.replication;
 
 import org.jspecify.annotations.Nullable;
 
@@ -8,35 +8,36 @@ import org.jspecify.annotations.Nullable;
  * <p>KafkaJS repeats all batches of a request if one is refused, so a request that is larger than
  * the limit would never succeed. One of its requests at a time may therefore exceed the limit.
  */
-final class BatchQueueLimit {
+public final class BatchQueueLimit {
   private final long maxBytes;
   private long queuedBytes;
-  private @Nullable PendingProduce exemptRequest;
+  private @Nullable Object exemptRequest;
 
-  BatchQueueLimit(long maxBytes) {
+  public BatchQueueLimit(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
-  /** Returns whether a batch of {@code request} may be queued. */
-  boolean admitBatch(PendingProduce request) {
+  /** Returns whether the batch of {@code append} may be queued. */
+  public boolean admitBatch(Replica.AppendCallback append) {
     if (queuedBytes < maxBytes) {
       return true;
     }
-    if (exemptRequest == null && request.context.getClientBehavior().repeatsWholeRequest()) {
+    Object request = append.getIndivisibleRequest();
+    if (exemptRequest == null) {
       exemptRequest = request;
     }
-    return request.equals(exemptRequest);
+    return request != null && request.equals(exemptRequest);
   }
 
   /** A negative {@code sizeBytes} releases that much. */
-  void addBytes(long sizeBytes) {
+  public void addBytes(long sizeBytes) {
     queuedBytes += sizeBytes;
     if (queuedBytes < maxBytes) {
       exemptRequest = null;
     }
   }
 
-  long getQueuedBytes() {
+  public long getQueuedBytes() {
     return queuedBytes;
   }
 }
