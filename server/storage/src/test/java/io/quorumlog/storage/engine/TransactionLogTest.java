@@ -1,5 +1,6 @@
 package io.quorumlog.storage.engine;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -266,19 +267,22 @@ class TransactionLogTest {
 
   @Test
   void abortedTransactionsOfOneLogCountForAllUntilTheirRecordsAreDeleted() {
-    harness = new StoreHarness(1);
-    harness.settings = new Settings(Map.of());
-    harness.machine.setMemoryBudget(new MemoryBudget(32 << 20, 128 << 20));
-    harness.startStore();
-    for (int count = 0; count < 10_000 && getLog().isAcceptingTransactions(); count++) {
-      appendRecord(1, "a");
-      appendMarker(1, false);
-      commitEntries();
-    }
+    abortTransactionsUntilLimit();
     assertThat(harness.openLog(1).isAcceptingTransactions()).isFalse();
 
     getLog().advanceStartOffset(100);
     assertThat(harness.openLog(1).isAcceptingTransactions()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "aborted transactions are never spilled from the heap",
+      withExceptions = AssertionError.class)
+  void acceptsTransactionsHoweverManyHaveAborted() {
+    abortTransactionsUntilLimit();
+    harness.waitForCheckpoint();
+
+    assertThat(getLog().isAcceptingTransactions()).isTrue();
   }
 
   @Test
@@ -296,6 +300,18 @@ class TransactionLogTest {
     assertThat(getLog().listOpenTransactions()).hasSize(TransactionMemory.MAX_OPEN_COUNT_PER_LOG);
     appendMarker(0, true);
     assertThat(getLog().isAcceptingTransactions()).isTrue();
+  }
+
+  private void abortTransactionsUntilLimit() {
+    harness = new StoreHarness(1);
+    harness.settings = new Settings(Map.of());
+    harness.machine.setMemoryBudget(new MemoryBudget(32 << 20, 128 << 20));
+    harness.startStore();
+    for (int count = 0; count < 10_000 && getLog().isAcceptingTransactions(); count++) {
+      appendRecord(1, "a");
+      appendMarker(1, false);
+      commitEntries();
+    }
   }
 
   private void runStep(Random random) {
