@@ -163,4 +163,9 @@ public final class StorageSettings {
   public static boolean isDiskFull(long freeBytes, long minFreeBytes) {
     return freeBytes < minFreeBytes / 4 * 3;
   }
+
+  /** Returns the part of the reserve that counts as free while the cleaner works in it. */
+  public static long computeCleanerReserveBytes(long minFreeBytes) {
+    return minFreeBytes / 2;
+  }
 }

@@ -12,6 +12,11 @@ interface CleanerJob {
 
   boolean isFinished();
 
+  /** Returns the size of the segment that has yet to be committed. */
+  default long getOpenOutputBytes() {
+    return 0;
+  }
+
   /** Deletes the files that are not in the {@link SegmentSet} yet. */
   void abortJob() throws IOException;
 }

@@ -21,7 +21,7 @@ public final class CleanerScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(CleanerScheduler.class);
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final SegmentCleaner.Step EMPTY_STEP =
-      new SegmentCleaner.Step(0, false, 0, false, false);
+      new SegmentCleaner.Step(0, false, 0, 0, false, false);
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -107,7 +107,7 @@ public final class CleanerScheduler {
     runtime.countEvent("storage.cleaner_failed");
     isRequested = true;
     // The step may have changed segments before it failed.
-    onStep.accept(new SegmentCleaner.Step(0, true, 0, true, false));
+    onStep.accept(new SegmentCleaner.Step(0, true, 0, 0, true, false));
     loop.schedule(
         loop.getRandom().nextLong(MIN_RETRY_DELAY_NANOS, 3 * MIN_RETRY_DELAY_NANOS),
         this::startStepIfRequested);

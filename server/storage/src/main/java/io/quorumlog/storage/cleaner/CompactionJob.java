@@ -115,8 +115,8 @@ final class CompactionJob implements CleanerJob {
         .anyMatch(compaction -> compaction.getPartitionId().equals(partitionId));
   }
 
-  /** Returns the size of the segment that has yet to be committed. */
-  long getOpenOutputBytes() {
+  @Override
+  public long getOpenOutputBytes() {
     return outputBytes;
   }
 

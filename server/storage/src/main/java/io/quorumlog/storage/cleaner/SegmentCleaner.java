@@ -37,6 +37,7 @@ public final class SegmentCleaner {
    *
    * @param throttledBytes the bytes read that count toward the cleaner's rate
    * @param removedBytes the disk space that the next checkpoint frees
+   * @param temporaryBytes those, and the space that the unfinished work has taken and will return
    * @param hasChanges whether files were replaced or removed, so that a checkpoint must follow
    * @param awaitsCheckpoint whether no job can continue until {@code removedBytes} are freed
    */
@@ -44,6 +45,7 @@ public final class SegmentCleaner {
       long throttledBytes,
       boolean hasMoreWork,
       long removedBytes,
+      long temporaryBytes,
       boolean hasChanges,
       boolean awaitsCheckpoint) {}
 
@@ -121,8 +123,8 @@ public final class SegmentCleaner {
   private long compactionGrowthBytes;
 
   /**
-   * What compactions may add while the copy of the largest segment still fits above the reserve, or
-   * {@link Long#MAX_VALUE} if that is no constraint or cannot be achieved.
+   * What compactions may add while the copy of the largest segment still fits above the reserve, or else
+   * in the cleaner's part of it. It is {@link Long#MAX_VALUE} if that is no constraint or cannot be achieved.
    */
   private long growthLimitBytes = Long.MAX_VALUE;
 
@@ -232,6 +234,7 @@ public final class SegmentCleaner {
           readBytes,
           hasMoreWork,
           context.segmentSet().getRemovedBytes(),
+          sumTemporaryBytes(hasMoreWork),
           hasChanges,
           isBlocked && !hasMoreWork);
     } catch (IOException e) {
@@ -308,6 +311,14 @@ public final class SegmentCleaner {
     return streamCompactionJobs().mapToLong(CompactionJob::getKeyMapBytes).sum();
   }
 
+  /** Without further work, what compactions have added stays until a rewrite is worthwhile. */
+  private long sumTemporaryBytes(boolean hasMoreWork) {
+    long removedBytes = context.segmentSet().getRemovedBytes();
+    return removedBytes
+        + jobs.values().stream().mapToLong(CleanerJob::getOpenOutputBytes).sum()
+        + (hasMoreWork || removedBytes > 0 ? compactionGrowthBytes : 0);
+  }
+
   /** Accounts for the change since {@code previousGrowthBytes}, and returns the current value. */
   private long recordGrowth(long previousGrowthBytes) {
     long growthBytes = context.segmentSet().getGrowthBytes();
@@ -335,9 +346,11 @@ public final class SegmentCleaner {
             + streamCompactionJobs().mapToLong(CompactionJob::getOpenOutputBytes).sum()
             - copyBytes;
     // The next checkpoint frees the removed bytes, so a limit below zero only waits for that.
-    return limitBytes + context.segmentSet().getRemovedBytes() > copyBytes / MIN_GROWTH_DIVISOR
-        ? limitBytes
-        : Long.MAX_VALUE;
+    long minLimitBytes = copyBytes / MIN_GROWTH_DIVISOR - context.segmentSet().getRemovedBytes();
+    if (limitBytes <= minLimitBytes) {
+      limitBytes += StorageSettings.computeCleanerReserveBytes(minFreeBytes);
+    }
+    return limitBytes > minLimitBytes ? limitBytes : Long.MAX_VALUE;
   }
 
   /**
@@ -411,7 +424,7 @@ public final class SegmentCleaner {
           streamCompactionJobs().flatMap(job -> job.listRemainingInputs().stream()).toList();
     }
     List<Segment> segments = context.segmentSet().getSegments();
-    // An output that reaches into the reserve makes the broker refuse writes, so it comes last.
+    // An output that reaches into the reserve may make the broker refuse writes, so it comes last.
     long headroomBytes = usableBytes - minFreeBytes;
     long preferredBytes = headroomBytes > 0 ? headroomBytes / 2 : availableBytes;
     List<Segment> inputs =
@@ -419,7 +432,15 @@ public final class SegmentCleaner {
             ? policy.selectInputs(
                 segments, compactionInputs, preferredBytes, preferredBytes, urgency)
             : List.of();
-    if (inputs.isEmpty() && (headroomBytes <= 0 || context.segmentSet().getRemovedBytes() == 0)) {
+    long removedBytes = context.segmentSet().getRemovedBytes();
+    // A second one waits for the first one's checkpoint, unless writes are refused anyway.
+    boolean refusesWrites =
+        headroomBytes
+                + Math.min(
+                    removedBytes + compactionGrowthBytes,
+                    StorageSettings.computeCleanerReserveBytes(minFreeBytes))
+            <= 0;
+    if (inputs.isEmpty() && (refusesWrites || removedBytes == 0)) {
       inputs =
           policy.selectInputs(segments, compactionInputs, availableBytes, preferredBytes, urgency);
     }

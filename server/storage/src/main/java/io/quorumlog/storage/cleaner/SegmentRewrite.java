@@ -30,6 +30,7 @@ final class SegmentRewrite implements CleanerJob {
   private final ByteBuffer window;
   private final int fileNumber;
   private @Nullable SegmentWriter writer;
+  private long outputBytes;
   private @Nullable LiveBlockMerge merge;
 
   /** The first of two passes copies the sparse partitions, and the second all others. */
@@ -91,6 +92,11 @@ final class SegmentRewrite implements CleanerJob {
   }
 
   @Override
+  public long getOpenOutputBytes() {
+    return outputBytes;
+  }
+
+  @Override
   public boolean isFinished() {
     return isFinished;
   }
@@ -140,6 +146,7 @@ final class SegmentRewrite implements CleanerJob {
         block.maxTimestampMillis(),
         bytes.duplicate(),
         isDamaged);
+    outputBytes += bytes.remaining();
     writer.writeBytes(bytes);
     return true;
   }

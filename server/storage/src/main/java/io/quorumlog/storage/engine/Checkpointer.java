@@ -171,6 +171,8 @@ final class Checkpointer {
   /** Whether the cleaner has changed segments that no started checkpoint lists. */
   private boolean hasCleanerChanges;
 
+  private long cleanerTemporaryBytes;
+
   /** Each learns whether the next checkpoint has published the cleaner's changes. */
   private final List<Consumer<Boolean>> nextCheckpointCallbacks = new ArrayList<>();
 
@@ -337,6 +339,11 @@ final class Checkpointer {
   /** Returns the WAL position below which logs drop the index entries of checkpointed batches. */
   long getMinCachedPosition() {
     return Math.max(wal.getBuffer().getStartPosition(), cachedBatches.getMinPosition());
+  }
+
+  /** Returns {@link SegmentCleaner.Step#temporaryBytes} of the last step. */
+  long getCleanerTemporaryBytes() {
+    return cleanerTemporaryBytes;
   }
 
   void requestCleaning() {
@@ -622,6 +629,7 @@ final class Checkpointer {
   }
 
   private void handleCleanerStep(SegmentCleaner.Step step) {
+    cleanerTemporaryBytes = step.temporaryBytes();
     hasCleanerChanges |= step.hasChanges();
     if (hasCleanerChanges && step.removedBytes() >= checkpointBytes) {
       requestCheckpoint();

@@ -23,6 +23,7 @@ final class DiskSpaceMonitor {
   private final Worker worker;
   private final long minFreeBytes;
   private final LongSupplier checkpointBacklogBytes;
+  private final LongSupplier cleanerTemporaryBytes;
   private final Runnable onPolled;
 
   private long freeBytes;
@@ -42,6 +43,7 @@ final class DiskSpaceMonitor {
       Disk disk,
       Worker worker,
       LongSupplier checkpointBacklogBytes,
+      LongSupplier cleanerTemporaryBytes,
       Runnable onPolled)
       throws IOException {
     this.runtime = runtime;
@@ -50,6 +52,7 @@ final class DiskSpaceMonitor {
     this.worker = worker;
     this.minFreeBytes = settings.get(StorageSettings.MIN_FREE_BYTES);
     this.checkpointBacklogBytes = checkpointBacklogBytes;
+    this.cleanerTemporaryBytes = cleanerTemporaryBytes;
     this.onPolled = onPolled;
     recordUsableBytes(disk.getUsableBytes());
   }
@@ -135,8 +138,9 @@ final class DiskSpaceMonitor {
 
   private void recordUsableBytes(long usableBytes) {
     boolean wasNearlyFull = isNearlyFull;
+    long returningBytes = Math.min(cleanerTemporaryBytes.getAsLong(), StorageSettings.computeCleanerReserveBytes(minFreeBytes));
     // The next checkpoint copies the WAL before it frees it.
-    freeBytes = Math.max(0, usableBytes - checkpointBacklogBytes.getAsLong());
+    freeBytes = Math.max(0, usableBytes + returningBytes - checkpointBacklogBytes.getAsLong());
     isNearlyFull = freeBytes < minFreeBytes;
     isFull = StorageSettings.isDiskFull(freeBytes, minFreeBytes);
     scheduleNextPoll();

@@ -145,6 +145,7 @@ public final class WalLogStore implements LogStore {
             recovered.disk(),
             loop.createWorker("disk-space"),
             wal::getDiskBytesSinceCheckpoint,
+            checkpointer::getCleanerTemporaryBytes,
             this::handleDiskSpace);
     wal.setDiskFullListener(this::handleFailedWrite);
     recovered

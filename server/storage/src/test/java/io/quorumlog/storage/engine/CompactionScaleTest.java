@@ -75,6 +75,26 @@ class CompactionScaleTest {
   @CsvSource({"320, 4096, 10", "1024, 3072, 10", "1024, 2560, 40"})
   void keepsReserveWhilePartitionsThatShareSegmentsAreCompacted(
       int checkpointKibibytes, int headroomKibibytes, int timeoutMinutes) {
+    long initialBytes = compactSharedSegments(checkpointKibibytes, headroomKibibytes, timeoutMinutes);
+
+    assertThat(maxSegmentBytes - initialBytes)
+        .as("extra space")
+        .isLessThan(headroomKibibytes << 10);
+  }
+
+  /** The copy of one segment does not fit above the reserve. */
+  @ParameterizedTest
+  @ValueSource(ints = {1024, 1536})
+  void acceptsProducersWhileRewriteUsesReserve(int headroomKibibytes) {
+    long initialBytes = compactSharedSegments(SEGMENT_BYTES >> 10, headroomKibibytes, 40);
+
+    assertThat(maxSegmentBytes - initialBytes).isGreaterThan(headroomKibibytes << 10);
+    assertThat(harness.simulator.getEventCount("storage.disk_nearly_full")).isZero();
+  }
+
+  /** Returns the size of the segments before the compaction. */
+  private long compactSharedSegments(
+      int checkpointKibibytes, int headroomKibibytes, int timeoutMinutes) {
     harness.setValue(StorageSettings.CHECKPOINT_BYTES, checkpointKibibytes << 10);
     harness.startStore();
     int partitionCount = 16;
@@ -96,10 +116,8 @@ class CompactionScaleTest {
     }
     harness.simulator.runFor(Duration.ofMinutes(timeoutMinutes));
 
-    assertThat(maxSegmentBytes - initialBytes)
-        .as("extra space")
-        .isLessThan(headroomKibibytes << 10);
     assertThat(harness.simulator.getEventCount("storage.log_compacted")).isEqualTo(partitionCount);
+    return initialBytes;
   }
 
   /** Checkpoints of large batches grow to this size while the disk is slow. */
