@@ -21,4 +21,5 @@ A buffer that both the cache and a response hold counts in both, which errs on t
 **Cost.** A short read is copied once more. A batch above 1 MiB or above the partition's limit costs a second read, unless the read-ahead has guessed its size from the previous one. A request reserves up to twice as much of `fetch.max.disk.read.bytes`.
 
 **Check.** The simulator's allocator counts live capacities, and its connections keep a response's parts until the peer has read them. `BufferCheck` compares the count with the budgets after every event of every simulated cluster, and requires zero at the end of a seeded run.
+The real network layer is not simulated, so `BufferLeakTest` runs brokers with Netty's detector on every buffer, forces a collection, and fails on its report.
 The first version of the scenario test passed on the old code in three cases: a simulated response reaches its client even if the broker closes the connection in the same task, so the test now also counts `protocol.memory_limit`.

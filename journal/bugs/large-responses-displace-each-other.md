@@ -24,6 +24,9 @@ Every batch above the shrunken allowance waited behind the large ones, and each 
 | 2 GiB, 24 at 3 MB/s, beside the same two | 0, 400 and 341,584 | 64, 496 and 125,920 |
 | 512 MiB, 40 consumers of 1 MB at 1 MB/s | 743 disconnections | 718 records, none |
 
-**Cost.** Under that pressure a Fetch can exceed `fetch.max.wait.ms` by 1 s, which also delays the consumer's other partitions. At 512 MiB, 7 MB batches are sent one at a time. A response within its allowance takes no part in any of this.
+A response also probed further partitions after its first batch had filled it, and its read-ahead probed all of them. Each probe loads a whole batch. Without those, eight fast consumers of 64 partitions got 2,496 MB in 20 s, against 160 MB with the admission alone and 627 MB before it.
+
+**Cost.** Under that pressure a Fetch can exceed `fetch.max.wait.ms` by 1 s, which also delays the consumer's other partitions. At 512 MiB, 7 MB batches are sent one at a time.
+A consumer that prefetches and then pauses keeps its memory for up to 3 s: with 8 MB of client memory, beside 30 producers, 30 such consumers of 900 kB got 165 records instead of 381. A response within its allowance takes no part in any of this.
 
 **Test.** `BacklogMemoryTest.servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory`, `servesSmallBatchesAtOnceWhileLargeOnesWait` and `waitsOnlyOnceForClientsThatDoNotReadLargeBatches`.

@@ -9,7 +9,8 @@
 **Fix.** The guard admits 300,000 probes per distinct hash code, within the same total. Those three requests are charged half as much per field.
 Growing a table of 5,000 such names exceeded that total, so the worker decodes a request's top-level table at its final size (`PresizedTable`).
 
-Still open: a request above the field limit gets no error code.
+A request above the field limit gets no error code, and that stays. Most responses have an error only for each topic or partition, so the answer needs the decoded request that the limit forbids.
+Kafka also closes the connection of a request above its size limit, and the broker's log names the setting.
 A commit that exceeds the group memory gets a retriable error.
 
 **Cost.** A request with few colliding names can occupy the decoding worker for longer.

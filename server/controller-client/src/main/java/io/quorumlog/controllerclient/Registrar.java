@@ -118,7 +118,8 @@ final class Registrar {
     startFirstRequest();
   }
 
-  /** A registered broker gets replicas, and its heap limits all metadata, even while it is down. The
+  /**
+   * A registered broker gets replicas, and its heap limits all metadata, even while it is down. The
    * largest default heap needs no check, because it holds many times the design size.
    */
   private void startFirstRequest() {

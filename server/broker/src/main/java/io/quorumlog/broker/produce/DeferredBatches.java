@@ -1,6 +1,5 @@
 package io.quorumlog.broker.produce;
 
-import io.quorumlog.replication.BatchQueueLimit;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.broker.request.RequestSettings;
@@ -9,6 +8,7 @@ import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataDelta;
 import io.quorumlog.metadata.TopicConfig;
 import io.quorumlog.metadata.TopicImage;
+import io.quorumlog.replication.BatchQueueLimit;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SliceScheduler;

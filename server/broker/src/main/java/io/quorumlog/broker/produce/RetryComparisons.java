@@ -1,12 +1,12 @@
 package io.quorumlog.broker.produce;
 
-import io.quorumlog.replication.BatchQueueLimit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.protocol.ClientBehavior;
+import io.quorumlog.replication.BatchQueueLimit;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.BatchHeader;

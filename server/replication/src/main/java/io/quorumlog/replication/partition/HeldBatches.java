@@ -1,9 +1,9 @@
 package io.quorumlog.replication.partition;
 
-import io.quorumlog.replication.Replica;
-import io.quorumlog.replication.BatchQueueLimit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.replication.BatchQueueLimit;
+import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 

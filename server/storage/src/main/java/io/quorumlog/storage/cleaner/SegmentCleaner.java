@@ -123,8 +123,9 @@ public final class SegmentCleaner {
   private long compactionGrowthBytes;
 
   /**
-   * What compactions may add while the copy of the largest segment still fits above the reserve, or else
-   * in the cleaner's part of it. It is {@link Long#MAX_VALUE} if that is no constraint or cannot be achieved.
+   * What compactions may add while the copy of the largest segment still fits above the reserve, or
+   * else in the cleaner's part of it. It is {@link Long#MAX_VALUE} if that is no constraint or
+   * cannot be achieved.
    */
   private long growthLimitBytes = Long.MAX_VALUE;
 

@@ -138,7 +138,10 @@ final class DiskSpaceMonitor {
 
   private void recordUsableBytes(long usableBytes) {
     boolean wasNearlyFull = isNearlyFull;
-    long returningBytes = Math.min(cleanerTemporaryBytes.getAsLong(), StorageSettings.computeCleanerReserveBytes(minFreeBytes));
+    long returningBytes =
+        Math.min(
+            cleanerTemporaryBytes.getAsLong(),
+            StorageSettings.computeCleanerReserveBytes(minFreeBytes));
     // The next checkpoint copies the WAL before it frees it.
     freeBytes = Math.max(0, usableBytes + returningBytes - checkpointBacklogBytes.getAsLong());
     isNearlyFull = freeBytes < minFreeBytes;

@@ -75,7 +75,8 @@ class CompactionScaleTest {
   @CsvSource({"320, 4096, 10", "1024, 3072, 10", "1024, 2560, 40"})
   void keepsReserveWhilePartitionsThatShareSegmentsAreCompacted(
       int checkpointKibibytes, int headroomKibibytes, int timeoutMinutes) {
-    long initialBytes = compactSharedSegments(checkpointKibibytes, headroomKibibytes, timeoutMinutes);
+    long initialBytes =
+        compactSharedSegments(checkpointKibibytes, headroomKibibytes, timeoutMinutes);
 
     assertThat(maxSegmentBytes - initialBytes)
         .as("extra space")

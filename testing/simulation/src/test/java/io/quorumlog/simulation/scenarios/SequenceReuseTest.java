@@ -1,6 +1,5 @@
 package io.quorumlog.simulation.scenarios;
 
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.coordinator.state.ProducerIdentity;
@@ -24,6 +23,7 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
