@@ -153,9 +153,12 @@ class TransactionTest {
   @ParameterizedTest
   @CsvSource({
     "true, false, 3, ILLEGAL_GENERATION",
-    "true, true, 5, NONE",
+    "true, true, 5, ILLEGAL_GENERATION",
     "false, false, 5, ILLEGAL_GENERATION",
-    "false, false, 3, NONE"
+    "false, false, 3, ILLEGAL_GENERATION",
+    "true, false, -1, ILLEGAL_GENERATION",
+    "true, true, -1, NONE",
+    "false, false, -1, NONE"
   })
   void refusesOutdatedPositionOfPartitionThatMemberHasRegainedAndReported(
       boolean fetchesBeforeLoss, boolean fetchesAfterLoss, long interimOffset, Errors expected) {
@@ -166,7 +169,9 @@ class TransactionTest {
       member.fetchPositions();
     }
     fixture.runForMillis(50_000); // The session expires, and the group is released.
-    client.commitTransaction(interimOffset);
+    if (interimOffset >= 0) {
+      client.commitTransaction(interimOffset);
+    }
     assertThat(readStableOffset()).isEqualTo(interimOffset);
     member.memberEpoch = 0;
     member.owned = PartitionSet.EMPTY;
@@ -273,9 +278,40 @@ class TransactionTest {
         .isEqualTo(Errors.ILLEGAL_GENERATION);
   }
 
+  /** Java's fetch is that of a call of {@code position} or {@code committed}. */
+  @ParameterizedTest
+  @CsvSource({"librdkafka, false", "librdkafka, true", "apache-kafka-java, false", "apache-kafka-java, true"})
+  void refusesOutdatedPositionAboveTheCommittedOffset(String softwareName, boolean changesLeader) {
+    fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST));
+    ConsumerClient member = regainPartitions(softwareName, 3, /* sendsOffsetsMeanwhile= */ false);
+    member.fetchPositions();
+    if (changesLeader) {
+      fixture.runForMillis(100);
+      fixture.failOver();
+    }
+
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(sendOffsetAs(member)).as("a retry").isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(client.endTransaction(false)).isEqualTo(Errors.NONE);
+    assertThat(sendOffsetAs(member)).as("the next transaction").isEqualTo(Errors.NONE);
+  }
+
   @Test
-  @ExpectedToFail("no request of librdkafka shows that its application has the new position")
-  void refusesOutdatedPositionOfLibrdkafkaAboveTheCommittedOffset() {
+  void refusesOutdatedPositionWhileTheInterimOffsetIsPending() {
+    var member = new ConsumerClient(fixture, "first");
+    ConsumerClient.convergeGroup(List.of(member));
+    member.topicNames = List.of("other");
+    ConsumerClient.convergeGroup(List.of(member));
+    startInstance(fixture, "interim", usesVersion2).sendOffset(3);
+    member.topicNames = List.of(CoordinatorFixture.TOPIC);
+    ConsumerClient.convergeGroup(List.of(member));
+
+    assertThat(sendOffsetAs(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+  }
+
+  @Test
+  @ExpectedToFail("the offsets equal those of a member that has polled since its loss")
+  void refusesOutdatedPositionInALaterTransactionOfOnePoll() {
     assertThat(sendOffsetAs(regainPartitions("librdkafka", 3)))
         .isEqualTo(Errors.ILLEGAL_GENERATION);
   }
@@ -811,6 +847,11 @@ class TransactionTest {
    * Returns a member that has lost and regained all partitions, and has fetched no offset since.
    */
   private ConsumerClient regainPartitions(String softwareName, long interimOffset) {
+    return regainPartitions(softwareName, interimOffset, /* sendsOffsetsMeanwhile= */ true);
+  }
+
+  private ConsumerClient regainPartitions(
+      String softwareName, long interimOffset, boolean sendsOffsetsMeanwhile) {
     fixture.clientSoftwareName = softwareName;
     var member = new ConsumerClient(fixture, "first");
     ConsumerClient.convergeGroup(List.of(member));
@@ -819,6 +860,10 @@ class TransactionTest {
     ConsumerClient.convergeGroup(List.of(member));
     client.commitTransaction(interimOffset);
     assertThat(readStableOffset()).isEqualTo(interimOffset);
+    if (sendsOffsetsMeanwhile) {
+      assertThat(sendOffsetAs(member)).isEqualTo(Errors.NONE);
+      assertThat(client.endTransaction(false)).isEqualTo(Errors.NONE);
+    }
     member.topicNames = List.of(CoordinatorFixture.TOPIC);
     ConsumerClient.convergeGroup(List.of(member));
     assertThat(member.getFirstPartitionIndex()).isZero();

@@ -1,5 +1,7 @@
 package io.quorumlog.metadata;
 
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.PartitionId;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  *     this epoch or a later one may hold the last copy of those records.
  * @param commitBound null unless the partition has committed nothing since a leader reported it.
  *     The image drops it with any change that may bring the ISR to its minimum.
+ * @param restoredLeaderEpoch in an offsets partition, the first leader epoch after a metadata
+ *     recovery, which may have been a part of a restore of all nodes
  */
 public record RecoveryState(
-    PartitionId partitionId, int uncleanLeaderEpoch, @Nullable CommitBound commitBound) {
+    PartitionId partitionId,
+    int uncleanLeaderEpoch,
+    @Nullable CommitBound commitBound,
+    @Since(FeatureLevels.TRANSACTION_RECOVERY) @Nullable Integer restoredLeaderEpoch) {
   public static final int NO_EPOCH = -1;
 
   /**
@@ -31,11 +38,23 @@ public record RecoveryState(
     }
   }
 
+  public RecoveryState(
+      PartitionId partitionId, int uncleanLeaderEpoch, @Nullable CommitBound commitBound) {
+    this(partitionId, uncleanLeaderEpoch, commitBound, null);
+  }
+
   public RecoveryState withCommitBound(@Nullable CommitBound bound) {
-    return new RecoveryState(partitionId, uncleanLeaderEpoch, bound);
+    return new RecoveryState(partitionId, uncleanLeaderEpoch, bound, restoredLeaderEpoch);
+  }
+
+  /** Returns the last leader epoch that may have begun without acknowledged records, if any. */
+  public int getLossEpoch() {
+    return restoredLeaderEpoch == null
+        ? uncleanLeaderEpoch
+        : Math.max(uncleanLeaderEpoch, restoredLeaderEpoch);
   }
 
   boolean isEmpty() {
-    return uncleanLeaderEpoch == NO_EPOCH && commitBound == null;
+    return uncleanLeaderEpoch == NO_EPOCH && commitBound == null && restoredLeaderEpoch == null;
   }
 }

@@ -1,6 +1,7 @@
 package io.quorumlog.recovery;
 
 import io.quorumlog.common.BrokerIds;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.metadata.ClusterImage;
@@ -250,6 +251,10 @@ public final class MetadataRecovery {
     List<String> divergedNames = new ArrayList<>();
     List<String> blockedNames = new ArrayList<>();
     for (TopicImage topic : image.getTopics()) {
+      // No inventory shows whether the brokers were restored too, and so have lost producer epochs.
+      boolean fencesProducers =
+          topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)
+              && featureLevel >= FeatureLevels.TRANSACTION_RECOVERY;
       for (int index = 0; index < topic.getPartitionCount(); index++) {
         var partitionId = new PartitionId(topic.getId(), index);
         PartitionPlan plan = planner.planPartition(partitionId, getLogs(partitionId));
@@ -260,7 +265,12 @@ public final class MetadataRecovery {
           uncleanEpoch = newLeaderEpoch;
           divergedNames.add(topic.getName() + "-" + index);
         }
-        states.add(new RecoveryState(partitionId, uncleanEpoch, /* commitBound= */ null));
+        states.add(
+            new RecoveryState(
+                partitionId,
+                uncleanEpoch,
+                /* commitBound= */ null,
+                fencesProducers ? newLeaderEpoch : null));
         if (plan.needsOperator()) {
           blockedNames.add(topic.getName() + "-" + index);
         }

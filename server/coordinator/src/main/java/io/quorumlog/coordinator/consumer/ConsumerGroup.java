@@ -202,6 +202,9 @@ public final class ConsumerGroup extends Group {
     var regained = new PartitionSet.Builder();
     // A request is repeated if its refusal was lost.
     boolean isOutdated = transaction.equals(history.refusedTransaction());
+    PartitionSet recentlyLost = history.recentLosses().partitions();
+    boolean hasInterimCommit =
+        !recentlyLost.isEmpty() && positions.hasInterimCommit(history.recentLosses());
     for (TopicOffsets topic : offsets) {
       if (SubscribedTopics.maySubscribeTo(member, host.getImage().getTopic(topic.topicId()))) {
         for (int rowIndex = 0; rowIndex < topic.partitionIndexes().length; rowIndex++) {
@@ -209,6 +212,8 @@ public final class ConsumerGroup extends Group {
           if (!adopted.contains(partition)) {
             return Errors.STALE_MEMBER_EPOCH;
           }
+          // These may be the offsets of records that were polled before the loss.
+          isOutdated |= hasInterimCommit && recentlyLost.contains(partition);
           if (!history.lost().contains(partition)) {
             continue;
           }
@@ -224,10 +229,10 @@ public final class ConsumerGroup extends Group {
       }
     }
     PartitionSet checked = regained.build();
-    if (!checked.isEmpty() || history.refusedTransaction() != null) {
+    if (!checked.isEmpty() || !recentlyLost.isEmpty() || history.refusedTransaction() != null) {
       positions.applyChange(
           new MemberPositions.Change(
-              memberId, MemberPositions.Event.CHECKED, checked, isOutdated ? transaction : null));
+              memberId, MemberPositions.Event.CHECKED, checked, isOutdated ? transaction : null, 0));
       positions.writeChanges();
     }
     return isOutdated ? Errors.STALE_MEMBER_EPOCH : Errors.NONE;

@@ -329,11 +329,9 @@ final class MemberLifecycle {
 
   private void recordLostPartitions(Member previous, Progress next) {
     if (!next.equals(previous.progress()) && !roster.isClassic(previous.memberId())) {
-      positions.applyChange(
-          new MemberPositions.Change(
-              previous.memberId(),
-              MemberPositions.Event.LOST,
-              previous.progress().collectHeldPartitions().subtract(next.collectHeldPartitions())));
+      positions.recordLoss(
+          previous.memberId(),
+          previous.progress().collectHeldPartitions().subtract(next.collectHeldPartitions()));
     }
   }
 

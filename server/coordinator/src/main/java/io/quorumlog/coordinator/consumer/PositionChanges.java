@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.consumer;
 
+import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.state.GroupRecord;
@@ -24,6 +25,31 @@ final class PositionChanges {
         && host.getImage().getFeatures().level() >= FeatureLevels.REPLICATES_MEMBER_POSITIONS) {
       unwrittenChanges.add(change);
     }
+  }
+
+  /** Like {@link #applyChange}, for a loss of {@code partitions}. */
+  void recordLoss(String memberId, PartitionSet partitions) {
+    MemberPositions.Losses earlier =
+        host.getMemberPositions().getHistory(groupId, memberId).recentLosses();
+    applyChange(
+        new MemberPositions.Change(
+            memberId,
+            MemberPositions.Event.LOST,
+            partitions,
+            null,
+            sumOffsets(partitions.subtract(earlier.partitions()))));
+  }
+
+  /** Returns whether another owner may have processed records of {@code losses}. */
+  boolean hasInterimCommit(MemberPositions.Losses losses) {
+    return sumOffsets(losses.partitions()) != losses.offsetSum()
+        || !host.collectUnstablePartitions(groupId).intersect(losses.partitions()).isEmpty();
+  }
+
+  private long sumOffsets(PartitionSet partitions) {
+    return partitions.stream()
+        .mapToLong(partition -> host.getCommittedOffset(groupId, partition).offset())
+        .sum();
   }
 
   /** Writes one record, however many members have changed. Nothing waits for it. */

@@ -65,6 +65,9 @@ public interface GroupHost {
 
   CommittedOffset getCommittedOffset(String groupId, PartitionId partition);
 
+  /** Returns the partitions for which an open transaction has sent offsets. */
+  PartitionSet collectUnstablePartitions(String groupId);
+
   /** Continues a group whose remaining members all use the classic protocol as a classic group. */
   void convertToClassicGroup(Group group, ClassicMembership membership);
 

@@ -312,7 +312,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
 
   @Override
   public int getUncleanLeaderEpoch() {
-    return getImage().getRecoveryStates().getState(replica.getPartitionId()).uncleanLeaderEpoch();
+    return getImage().getRecoveryStates().getState(replica.getPartitionId()).getLossEpoch();
   }
 
   public TransactionCoordinator getTransactions() {
@@ -432,6 +432,12 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
     return stored == null
         ? CommittedOffset.NONE
         : stored.getOffset(partition.topicId(), partition.partitionIndex());
+  }
+
+  @Override
+  public PartitionSet collectUnstablePartitions(String groupId) {
+    StoredGroup stored = store.getGroup(groupId);
+    return stored == null ? PartitionSet.EMPTY : stored.collectUnstablePartitions();
   }
 
   @Override

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Tracks for which partitions a member of a consumer-protocol group may have an outdated position.
  *
  * <p>A consumer's background thread can lose, regain and report a partition while its application
- * processes one batch of records. The Java client fetches the committed offset only for the
- * application's thread, so an OffsetFetch shows that the application has the new position.
+ * processes one batch of records. That batch ends with the member's next transactional offsets. The
+ * Java client also fetches the committed offset only for the application's thread, so its
+ * application lacks the new position without an OffsetFetch.
  *
  * <p>An entry outlives its member's session, and its group, because the member joins again with the
  * same id. Each replica has the committed entries, and the leader a copy that runs ahead of them.
@@ -44,14 +45,25 @@ public final class MemberPositions {
    * @param lost the partitions that it has lost, and whose offset it has not fetched or sent since
    * @param hasFetched whether it has sent any OffsetFetch with its id
    * @param refusedTransaction the transaction whose offsets the last check has refused, if any
+   * @param recentLosses its losses since it last sent offsets in a transaction
    */
   public record History(
       PartitionSet fetched,
       PartitionSet lost,
       boolean hasFetched,
-      @Nullable TransactionId refusedTransaction) {
+      @Nullable TransactionId refusedTransaction,
+      Losses recentLosses) {
     private static final History EMPTY =
-        new History(PartitionSet.EMPTY, PartitionSet.EMPTY, false, null);
+        new History(PartitionSet.EMPTY, PartitionSet.EMPTY, false, null, Losses.EMPTY);
+  }
+
+  /**
+   * Lost partitions.
+   *
+   * @param offsetSum the sum of their committed offsets when they were lost
+   */
+  public record Losses(PartitionSet partitions, long offsetSum) {
+    private static final Losses EMPTY = new Losses(PartitionSet.EMPTY, 0);
   }
 
   /**
@@ -59,14 +71,16 @@ public final class MemberPositions {
    *
    * @param refusedTransaction with {@link Event#CHECKED}, the next {@link
    *     History#refusedTransaction}
+   * @param offsetSum with {@link Event#LOST}, what to add to {@link Losses#offsetSum}
    */
   public record Change(
       String memberId,
       Event event,
       PartitionSet partitions,
-      @Nullable TransactionId refusedTransaction) {
+      @Nullable TransactionId refusedTransaction,
+      long offsetSum) {
     public Change(String memberId, Event event, PartitionSet partitions) {
-      this(memberId, event, partitions, null);
+      this(memberId, event, partitions, null, 0);
     }
   }
 
@@ -117,19 +131,24 @@ public final class MemberPositions {
                   history.fetched().union(partitions),
                   history.lost().subtract(partitions),
                   true,
-                  history.refusedTransaction());
+                  history.refusedTransaction(),
+                  history.recentLosses());
           case LOST ->
               new History(
                   history.fetched().subtract(partitions),
                   history.lost().union(partitions),
                   history.hasFetched(),
-                  history.refusedTransaction());
+                  history.refusedTransaction(),
+                  new Losses(
+                      history.recentLosses().partitions().union(partitions),
+                      history.recentLosses().offsetSum() + change.offsetSum()));
           case CHECKED ->
               new History(
                   history.fetched(),
                   history.lost().subtract(partitions),
                   history.hasFetched(),
-                  change.refusedTransaction());
+                  change.refusedTransaction(),
+ Losses.EMPTY);
           case LEFT -> History.EMPTY;
         };
     if (next.equals(history)) {
@@ -175,7 +194,8 @@ public final class MemberPositions {
         + key.groupId().length()
         + key.memberId().length()
         + estimateBytes(history.fetched())
-        + estimateBytes(history.lost());
+        + estimateBytes(history.lost())
+        + estimateBytes(history.recentLosses().partitions());
   }
 
   private static long estimateBytes(PartitionSet partitions) {
