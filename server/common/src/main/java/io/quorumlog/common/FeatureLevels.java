@@ -126,6 +126,9 @@ public final class FeatureLevels {
    */
   public static final int TRANSACTION_RECOVERY = 9;
 
+  /** The lowest level at which a broker can read a group's offsets from its coordinator. */
+  public static final int FORWARDS_OFFSET_FETCH = 9;
+
   /** The lowest level whose offsets log has the partitions that a group's members have lost. */
   public static final int REPLICATES_MEMBER_POSITIONS = 9;
 

@@ -157,6 +157,10 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
+  boolean hasFinalRequests() {
+    return open && transportClosed && order.getWaitingCount() > 0;
+  }
+
   boolean hasWaitingLeaderQuery() {
     return order.hasWaitingLeaderQuery();
   }

@@ -367,6 +367,11 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
+  public boolean blocksFinalRequests() {
+    return connection.hasFinalRequests();
+  }
+
+  @Override
   public void setLeaderQueryListener(Runnable listener) {
     leaderQueryListener = listener;
     if (connection.hasWaitingLeaderQuery()) {

@@ -162,6 +162,14 @@ public interface RequestContext {
   default void setDisconnectListener(Runnable listener) {}
 
   /**
+   * Returns whether the client has disconnected, and has sent requests that wait for this one. They
+   * are discarded unless this one is completed within seconds.
+   */
+  default boolean blocksFinalRequests() {
+    return false;
+  }
+
+  /**
    * Calls {@code listener} if a Metadata, FindCoordinator or OffsetForLeaderEpoch request waits
    * behind this one, now or later. A consumer sends these to find and check a new leader, and their
    * responses cannot overtake this one's.

@@ -1,5 +1,11 @@
 package io.quorumlog.coordinator.api;
 
+import io.quorumlog.coordinator.transaction.LeaderCalls;
+import io.quorumlog.coordinator.transaction.LeaderCall;
+import java.util.Objects;
+import java.util.UUID;
+import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.partition.CommittedGroups;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
@@ -44,12 +50,15 @@ public final class OffsetFetchApi {
   private final BatchRunner batches;
   private final MetadataView metadata;
   private final MetadataBarrier metadataBarrier;
+  private final LeaderCalls calls;
 
   public OffsetFetchApi(
       GroupRouter router,
       BatchRunner batches,
       MetadataView metadata,
-      MetadataBarrier metadataBarrier) {
+      MetadataBarrier metadataBarrier,
+      LeaderCalls calls) {
+    this.calls = calls;
     this.metadataBarrier = metadataBarrier;
     this.router = router;
     this.batches = batches;
@@ -82,7 +91,7 @@ public final class OffsetFetchApi {
                     context,
                     groups,
                     (entries, callback) ->
-                        startQuery(entries, request.requireStable(), context, callback),
+                        startQuery(entries, request, context, callback),
                     queries ->
                         version >= FIRST_BATCHED_VERSION
                             ? new ListResponse<>(
@@ -97,7 +106,7 @@ public final class OffsetFetchApi {
    * clients and Sarama treat COORDINATOR_NOT_AVAILABLE as fatal.
    */
   private static Errors adaptError(Errors error, RequestContext context) {
-    if (error != Errors.NOT_COORDINATOR && error != Errors.COORDINATOR_NOT_AVAILABLE) {
+    if (!isCoordinatorError(error)) {
       return error;
     }
     return context.getClientBehavior().retriesOffsetFetch()
@@ -108,13 +117,13 @@ public final class OffsetFetchApi {
   /** All {@code entries} have the same group id. Returns the expected size of its response. */
   private int startQuery(
       List<OffsetFetchRequestGroup> entries,
-      boolean requiresStable,
+      OffsetFetchRequestData request,
       RequestContext context,
       Consumer<OffsetQuery> callback) {
     String groupId = entries.getFirst().groupId();
     Access access = context.getAccess();
-    BiConsumer<Errors, @Nullable StoredGroup> completion =
-        (error, group) ->
+    BiConsumer<Errors, OffsetSnapshot> responder =
+        (error, offsets) ->
             callback.accept(
                 new OffsetQuery(
                     entries,
@@ -122,13 +131,25 @@ public final class OffsetFetchApi {
                     access,
                     metadata.getImage(),
                     adaptError(error, context),
-                    group == null
-                        ? List.of()
-                        : OffsetQuery.takeRequestedSnapshots(
-                            entries, context.getApiVersion(), metadata.getImage(), group),
-                    group != null && requiresStable
+                    offsets.topics(),
+                    request.requireStable() ? offsets.unstablePartitions() : PartitionSet.EMPTY));
+    BiConsumer<Errors, @Nullable StoredGroup> completion =
+        (error, group) -> {
+          if (isCoordinatorError(error) && isForwarded(request, context)) {
+            forwardQuery(entries, request.requireStable(), context, responder);
+          } else if (group == null) {
+            responder.accept(error, OffsetSnapshot.EMPTY);
+          } else {
+            responder.accept(
+                error,
+                new OffsetSnapshot(
+                    OffsetQuery.takeRequestedSnapshots(
+                        entries, context.getApiVersion(), metadata.getImage(), group),
+                    request.requireStable()
                         ? group.collectUnstablePartitions()
                         : PartitionSet.EMPTY));
+          }
+        };
     int entryCount = QUERY_UNITS + OffsetQuery.countRequestedEntries(entries);
     CommittedGroups shard = router.findCommittedGroups(groupId);
     if (!access.isAllowedOnGroup(AclOperation.DESCRIBE, groupId)) {
@@ -145,6 +166,45 @@ public final class OffsetFetchApi {
               error -> completion.accept(error, shard.getStore().getGroup(groupId))));
     }
     return entryCount;
+  }
+
+  private static boolean isCoordinatorError(Errors error) {
+    return error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
+  }
+
+  /**
+   * librdkafka's admin client keeps asking a former coordinator, and crashes at any error that
+   * calls for a new lookup. It asks for one group at a time.
+   */
+  private boolean isForwarded(OffsetFetchRequestData request, RequestContext context) {
+    return !context.getClientBehavior().retriesOffsetFetch()
+        && request.groups().size() <= 1
+        && metadata.getImage().getFeatures().level() >= FeatureLevels.FORWARDS_OFFSET_FETCH;
+  }
+
+  private void forwardQuery(
+      List<OffsetFetchRequestGroup> entries,
+      boolean requiresStable,
+      RequestContext context,
+      BiConsumer<Errors, OffsetSnapshot> responder) {
+    List<UUID> topicIds =
+        OffsetQuery.asksForAllTopics(entries)
+            ? null
+            : OffsetQuery.listTopicIds(entries, context.getApiVersion(), metadata.getImage());
+    // Only a request like that of a default consumer gets the error that causes a lookup. A
+    // consumer also retries after the other one.
+    Errors failure =
+        requiresStable && topicIds != null
+            ? Errors.NOT_COORDINATOR
+            : Errors.COORDINATOR_LOAD_IN_PROGRESS;
+    calls.readOffsets(
+        new LeaderCall.ReadOffsets(entries.getFirst().groupId(), topicIds),
+        offsets ->
+            context.runContained(
+                () ->
+                    responder.accept(
+                        offsets == null ? failure : Errors.NONE,
+                        Objects.requireNonNullElse(offsets, OffsetSnapshot.EMPTY))));
   }
 
   private void recordMemberFetch(OffsetFetchRequestGroup request, RequestContext context) {

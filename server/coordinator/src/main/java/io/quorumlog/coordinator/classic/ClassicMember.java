@@ -152,8 +152,19 @@ final class ClassicMember {
 
   private void suspendSession(RequestContext parkedRequest) {
     sessions.suspendSession(memberId);
-    parkedRequest.setDisconnectListener(this::resumeSession);
+    parkedRequest.setDisconnectListener(this::handleDisconnect);
     // The connection may have closed before the request was started.
+    handleDisconnect();
+  }
+
+  /** A closing consumer sends its LeaveGroup behind the parked request. */
+  private void handleDisconnect() {
+    if (parkedJoin != null && parkedJoin.blocksFinalRequests()) {
+      failJoin(Errors.REBALANCE_IN_PROGRESS);
+    }
+    if (parkedSync != null && parkedSync.blocksFinalRequests()) {
+      failSync(Errors.REBALANCE_IN_PROGRESS);
+    }
     resumeSession();
   }
 

@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.transaction;
 
+import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.Participants;
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderCalls {
 
   private static final long VERIFICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Covers a failover, and is short because a member's heartbeats wait behind its OffsetFetch. */
+  private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -133,8 +138,17 @@ public final class LeaderCalls {
         () -> {});
   }
 
+  /** Reports null if no coordinator has answered in time, or if the offsets are too large. */
+  public void readOffsets(LeaderCall.ReadOffsets call, Consumer<@Nullable OffsetSnapshot> callback) {
+    askCoordinator(call, READ_TIMEOUT_NANOS, result -> callback.accept(result.offsets()));
+  }
+
   private void askCoordinator(LeaderCall call, Consumer<Verification> callback) {
-    long deadlineNanos = loop.getNanos() + VERIFICATION_TIMEOUT_NANOS;
+    askCoordinator(call, VERIFICATION_TIMEOUT_NANOS, callback);
+  }
+
+  private void askCoordinator(LeaderCall call, long timeoutNanos, Consumer<Verification> callback) {
+    long deadlineNanos = loop.getNanos() + timeoutNanos;
     new Delivery(call, () -> loop.getNanos() < deadlineNanos, callback).start();
   }
 
@@ -167,6 +181,7 @@ public final class LeaderCalls {
       case LeaderCall.MarkPartition mark -> findPartitionLeaderId(mark.partitionId());
       case LeaderCall.CheckPartition check -> findPartitionLeaderId(check.partitionId());
       case LeaderCall.CheckGroup check -> findCoordinatorId(check.groupId());
+      case LeaderCall.ReadOffsets read -> findCoordinatorId(read.groupId());
       case LeaderCall.CheckBroker check -> check.brokerId();
     };
   }

@@ -1,5 +1,7 @@
 package io.quorumlog.coordinator.transaction;
 
+import org.jspecify.annotations.Nullable;
+import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.protocol.RequestContext;
 import java.util.function.Consumer;
@@ -24,8 +26,13 @@ public interface TransactionVerifier {
    *     COORDINATOR_NOT_AVAILABLE for every retriable failure
    * @param transactionNumber with NONE, the number of the marker that ends the transaction. That
    *     marker may have arrived already.
+   * @param offsets the result of a {@link LeaderCall.ReadOffsets}
    */
-  record Verification(Errors error, int transactionNumber) {}
+  record Verification(Errors error, int transactionNumber, @Nullable OffsetSnapshot offsets) {
+    public Verification(Errors error, int transactionNumber) {
+      this(error, transactionNumber, null);
+    }
+  }
 
   /**
    * Calls {@code callback} in a later task, within a bounded time.

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.scenarios;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulation.client.OffsetRequests;
@@ -12,7 +13,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Java consumer that is sent to a crashed coordinator sleeps, and fetches nothing meanwhile. */
 class CoordinatorLookupTest {
@@ -89,21 +89,46 @@ class CoordinatorLookupTest {
     assertThat(scenario.getEventCount("broker.client_ports_suspended")).isOne();
   }
 
+  /** librdkafka's admin client crashes at an error that calls for a new lookup. */
+  @ParameterizedTest
+  @CsvSource({"librdkafka, NONE, 7", "apache-kafka-java, NOT_COORDINATOR,"})
+  void answersOffsetFetchOfLibrdkafkaAtAnotherBroker(
+      String software, Errors expectedError, Long expectedOffset) {
+    int coordinatorId = scenario.cluster.getCoordinatorId(GROUP_ID);
+    var requests = createRequests(coordinatorId);
+    scenario
+        .<Long>callClient(
+            callback -> requests.commitOffset(GROUP_ID, scenario.partition, 7, callback))
+        .getResult();
+
+    OffsetFetchResponseData response = fetchAllOffsets(coordinatorId % 5 + 1, software);
+
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(expectedError);
+    assertThat(response.topics())
+        .flatExtracting(topic -> topic.partitions())
+        .extracting(partition -> partition.committedOffset())
+        .isEqualTo(Stream.ofNullable(expectedOffset).toList());
+  }
+
   @Test
-  @ExpectedToFail(
-      "librdkafka's admin client crashes at the error, and no broker forwards the request")
-  void answersOffsetFetchOfLibrdkafkaAtAnotherBroker() {
-    int brokerId = scenario.cluster.getCoordinatorId(GROUP_ID) % 5 + 1;
-    scenario.client.announceSoftware("librdkafka", "2.14.1");
+  void givesLibrdkafkaNoCoordinatorErrorWhileNoCoordinatorAnswers() {
+    int coordinatorId = scenario.cluster.getCoordinatorId(GROUP_ID);
+    scenario.getControllerMachines().forEach(machine -> machine.crash());
+    scenario.getMachine(coordinatorId).crash();
+
+    assertThat(Errors.forCode(fetchAllOffsets(coordinatorId % 5 + 1, "librdkafka").errorCode()))
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
+  private OffsetFetchResponseData fetchAllOffsets(int brokerId, String software) {
+    var client = scenario.cluster.createClient(Duration.ofSeconds(10));
+    client.announceSoftware(software, "2.14.1");
     var request = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(null);
-
-    var outcome =
-        scenario.<OffsetFetchResponseData>callClient(
+    return scenario
+        .<OffsetFetchResponseData>callClient(
             callback ->
-                scenario.client.sendRequest(
-                    brokerId, request, 7, OffsetFetchResponseData.class, callback));
-
-    assertThat(Errors.forCode(outcome.getResult().errorCode())).isEqualTo(Errors.NONE);
+                client.sendRequest(brokerId, request, 7, OffsetFetchResponseData.class, callback))
+        .getResult();
   }
 
   private OffsetRequests createRequests(int brokerId) {
