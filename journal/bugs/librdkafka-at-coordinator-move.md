@@ -1,4 +1,4 @@
-# Partly open: librdkafka's defects at a coordinator move
+# librdkafka's defects at a coordinator move
 
 **Found by** two model-run tests, of earlier leads and of a user's tasks.
 
@@ -9,7 +9,11 @@ Its admin client keeps asking the former coordinator, and dereferences a null gr
 
 **Fix.** `ClientBehavior` also recognizes ClickHouse, and any renamed client that keeps the default client id `rdkafka`.
 
-**Still open.** The admin client crashes. By librdkafka's source it never drops a cached coordinator that it keeps using, so another error or a closed connection would fail all its later calls instead.
-Only forwarding the request to the coordinator would help, which needs a new message between brokers. The library's development branch has the null check.
+**Second fix.** By librdkafka's source, the admin client never drops a cached coordinator that it keeps using, so another error or a closed connection would fail all its later calls instead.
+From level 9, a broker therefore reads the offsets from the coordinator (`LeaderCall.ReadOffsets`), and checks the ACLs itself. If that takes over 1 s or 4 MiB, the answer is `COORDINATOR_LOAD_IN_PROGRESS`, which causes no lookup.
 
-**Test.** `ClientBehaviorTest`. `CoordinatorLookupTest.answersOffsetFetchOfLibrdkafkaAtAnotherBroker` is expected to fail.
+**Cost.** Such an admin client pays a second hop for as long as it runs. While a group has no coordinator, a consumer's OffsetFetch holds its connection for a second.
+
+**Still open.** A request for stable offsets of named partitions looks like a consumer's, which needs the lookup. It gets the old error after that second. The library's development branch has the null check.
+
+**Tests.** `ClientBehaviorTest`, `CoordinatorLookupTest.answersOffsetFetchOfLibrdkafkaAtAnotherBroker` and `givesLibrdkafkaNoCoordinatorErrorWhileNoCoordinatorAnswers`.

@@ -25,8 +25,12 @@ Deriving the losses from the membership records would need no new record, but fe
 
 **Cost.** Up to 1 MiB of heap for each led offsets partition, and 256 KiB for each replica and checkpoint. One more record for each revocation, and for each first fetch of a gained partition. One aborted transaction for each partition that an application regains and seeks in without a fetch: 2 to 3 in 50 s of joins and leaves. That is kept, because the duplicates were worse.
 
-**Still open.** A call of `position` or `committed` between the regain and the commit hides the loss: its request equals that of `poll`. Other clients than Java can repeat records if their outdated offset exceeds the interim owner's, which an `@ExpectedToFail` test shows.
-Their requests then equal those of a correct member, so only failing the first transaction after every regain would end it. A replica keeps the history of about 400 members for each offsets partition.
+**Third fix.** A call of `position` or `committed` hid the loss, and other clients than Java passed with an offset above the interim owner's. Their requests equal those of a correct member.
+But records that were polled before the loss end with the member's next transaction. So the first offsets after a loss are refused if they include a lost partition, and another owner has sent offsets for the lost ones.
+The history holds the sum of those committed offsets. A busy member commits between the loss and the regain, and is not affected. One that was idle loses one transaction.
+Failing the first transaction after *every* regain was rejected: two loops that restart after an exception would keep failing each other.
+
+**Still open.** An application that splits one poll into several transactions is protected only by the earlier rules, which an `@ExpectedToFail` test shows. A replica keeps the history of about 400 members for each offsets partition.
 That of a former member is removed after an hour, or crashed consumers would in time fill 30 MB on a broker with 120 offsets partitions.
 
 **Tests.** `TransactionTest.acceptsOffsetsOfUnreportedPartitionWhosePositionMemberHasFetched`, `acceptsRepeatedOffsetOfPartitionThatLibrdkafkaHasRegainedAndAdvanced`, and those named `refusesOutdatedPosition...`.

@@ -280,7 +280,12 @@ class TransactionTest {
 
   /** Java's fetch is that of a call of {@code position} or {@code committed}. */
   @ParameterizedTest
-  @CsvSource({"librdkafka, false", "librdkafka, true", "apache-kafka-java, false", "apache-kafka-java, true"})
+  @CsvSource({
+    "librdkafka, false",
+    "librdkafka, true",
+    "apache-kafka-java, false",
+    "apache-kafka-java, true"
+  })
   void refusesOutdatedPositionAboveTheCommittedOffset(String softwareName, boolean changesLeader) {
     fixture.applyMetadata(new MetadataRecord.SetFeatureLevel(FeatureLevels.LATEST));
     ConsumerClient member = regainPartitions(softwareName, 3, /* sendsOffsetsMeanwhile= */ false);

@@ -1,8 +1,8 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /**

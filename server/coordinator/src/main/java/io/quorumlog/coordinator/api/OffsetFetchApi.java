@@ -1,17 +1,15 @@
 package io.quorumlog.coordinator.api;
 
-import io.quorumlog.coordinator.transaction.LeaderCalls;
-import io.quorumlog.coordinator.transaction.LeaderCall;
-import java.util.Objects;
-import java.util.UUID;
 import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.partition.CommittedGroups;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.coordinator.transaction.LeaderCall;
+import io.quorumlog.coordinator.transaction.LeaderCalls;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
@@ -19,6 +17,8 @@ import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
@@ -90,8 +90,7 @@ public final class OffsetFetchApi {
                 batches.<List<OffsetFetchRequestGroup>, OffsetQuery>runListBatch(
                     context,
                     groups,
-                    (entries, callback) ->
-                        startQuery(entries, request, context, callback),
+                    (entries, callback) -> startQuery(entries, request, context, callback),
                     queries ->
                         version >= FIRST_BATCHED_VERSION
                             ? new ListResponse<>(

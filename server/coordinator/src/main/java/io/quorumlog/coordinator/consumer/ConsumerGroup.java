@@ -232,7 +232,11 @@ public final class ConsumerGroup extends Group {
     if (!checked.isEmpty() || !recentlyLost.isEmpty() || history.refusedTransaction() != null) {
       positions.applyChange(
           new MemberPositions.Change(
-              memberId, MemberPositions.Event.CHECKED, checked, isOutdated ? transaction : null, 0));
+              memberId,
+              MemberPositions.Event.CHECKED,
+              checked,
+              isOutdated ? transaction : null,
+              0));
       positions.writeChanges();
     }
     return isOutdated ? Errors.STALE_MEMBER_EPOCH : Errors.NONE;

@@ -1,10 +1,10 @@
 package io.quorumlog.coordinator.consumer;
 
-import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.group.GroupHost;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.MemberPositions;
+import io.quorumlog.coordinator.state.PartitionSet;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -148,7 +148,7 @@ public final class MemberPositions {
                   history.lost().subtract(partitions),
                   history.hasFetched(),
                   change.refusedTransaction(),
- Losses.EMPTY);
+                  Losses.EMPTY);
           case LEFT -> History.EMPTY;
         };
     if (next.equals(history)) {

@@ -1,7 +1,5 @@
 package io.quorumlog.coordinator.transaction;
 
-import java.util.UUID;
-import java.util.List;
 import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
@@ -9,10 +7,15 @@ import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.coordinator.state.Participants;
+import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A request to the leader of a partition, on behalf of a transaction or a client. Each may be repeated. */
+/**
+ * A request to the leader of a partition, on behalf of a transaction or a client. Each may be
+ * repeated.
+ */
 public sealed interface LeaderCall {
   /** Asks the transaction's coordinator to check or add participants. */
   @WireTag(1)

@@ -1,8 +1,8 @@
 package io.quorumlog.coordinator.transaction;
 
-import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.coordinator.state.Participants;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Claim;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Verification;
@@ -139,7 +139,8 @@ public final class LeaderCalls {
   }
 
   /** Reports null if no coordinator has answered in time, or if the offsets are too large. */
-  public void readOffsets(LeaderCall.ReadOffsets call, Consumer<@Nullable OffsetSnapshot> callback) {
+  public void readOffsets(
+      LeaderCall.ReadOffsets call, Consumer<@Nullable OffsetSnapshot> callback) {
     askCoordinator(call, READ_TIMEOUT_NANOS, result -> callback.accept(result.offsets()));
   }
 

@@ -1,23 +1,23 @@
 package io.quorumlog.coordinator.transaction;
 
-import io.quorumlog.coordinator.state.HeapSizes;
-import io.quorumlog.coordinator.state.TopicOffsets;
-import io.quorumlog.coordinator.state.StoredGroup;
-import io.quorumlog.coordinator.partition.CommittedGroups;
-import java.util.UUID;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.coordinator.partition.CommittedGroups;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
+import io.quorumlog.coordinator.state.HeapSizes;
+import io.quorumlog.coordinator.state.OffsetSnapshot;
+import io.quorumlog.coordinator.state.StoredGroup;
+import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Verification;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
+import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a call with this broker's coordinators and replicas. */
 public record LocalCallHandler(

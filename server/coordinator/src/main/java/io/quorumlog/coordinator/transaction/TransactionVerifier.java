@@ -1,11 +1,11 @@
 package io.quorumlog.coordinator.transaction;
 
-import org.jspecify.annotations.Nullable;
-import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.protocol.RequestContext;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a producer's coordinator whether it will send a marker to a partition (KIP-890). */
 @FunctionalInterface

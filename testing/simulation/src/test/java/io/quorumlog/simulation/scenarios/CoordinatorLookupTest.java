@@ -1,12 +1,12 @@
 package io.quorumlog.simulation.scenarios;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.simulation.client.OffsetRequests;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;

@@ -1,16 +1,17 @@
 package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.quorumlog.coordinator.state.ProducerIdentity;
-import io.quorumlog.simulation.client.Outcome;
-import io.quorumlog.simulation.client.TransactionRequests;
-import org.apache.kafka.common.protocol.Errors;
-import org.junit.jupiter.api.Test;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.client.Outcome;
+import io.quorumlog.simulation.client.TransactionRequests;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
 
 /** A producer that was fenced after the backup, and outlives the restore of all nodes. */
 class RestoredTransactionTest {
