@@ -1,4 +1,4 @@
-# librdkafka's defects at a coordinator move
+# Partly open: librdkafka's defects at a coordinator move
 
 **Found by** two model-run tests, of earlier leads and of a user's tasks.
 
@@ -15,5 +15,7 @@ From level 9, a broker therefore reads the offsets from the coordinator (`Leader
 **Cost.** Such an admin client pays a second hop for as long as it runs. While a group has no coordinator, a consumer's OffsetFetch holds its connection for a second.
 
 **Still open.** A request for stable offsets of named partitions looks like a consumer's, which needs the lookup. It gets the old error after that second. The library's development branch has the null check.
+If the coordinator's broker *stops*, the admin client no longer crashes, but in two of three runs all its later calls timed out. Its log shows why: it had decommissioned the handle of the broker that Metadata omitted, and kept that handle in its cache.
+It then sends nothing, so no answer can help. Only listing stopped brokers in Metadata would, on which every other client's failover depends.
 
 **Tests.** `ClientBehaviorTest`, `CoordinatorLookupTest.answersOffsetFetchOfLibrdkafkaAtAnotherBroker` and `givesLibrdkafkaNoCoordinatorErrorWhileNoCoordinatorAnswers`.

@@ -99,23 +99,31 @@ final class IsolationDetector {
   private Partitions classifyPartitions() {
     Map<UUID, IntSet> unconfirmed = new HashMap<>();
     Map<UUID, IntSet> replaceable = new HashMap<>();
+    // The last known leader beyond a cut is as likely to serve as any that another broker names.
+    Map<UUID, IntSet> ledOnThisSide = new HashMap<>();
     boolean hasConfirmedLeader = false;
     for (PartitionReplica replica : replicas) {
       hasConfirmedLeader |= replica.isLeader();
       if (replica.getKnownEpoch() > replica.getLeaderEpoch()) {
         addPartition(unconfirmed, replica.getPartitionId());
         addPartition(replaceable, replica.getPartitionId());
+        addPartition(ledOnThisSide, replica.getPartitionId());
       } else if (replica.isUnconfirmedLeader()) {
         addPartition(unconfirmed, replica.getPartitionId());
+        addPartition(ledOnThisSide, replica.getPartitionId());
       }
     }
     ClusterImage image = environment.metadata().getImage();
     int[] cutPeerIds = peers.selectIds(peer -> peer.getHealth().mayBeBeyondCut());
-    for (int peerId : peers.selectIds(peer -> peer.getHealth().isSilent())) {
+    IntSet silentIds = IntSet.of(peers.selectIds(peer -> peer.getHealth().isSilent()));
+    for (int peerId : silentIds) {
       for (PartitionId partitionId : image.listPartitionsOfBroker(peerId)) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
         if (((state.isrMask() | state.elrMask()) & state.getReplicaBit(peerId)) != 0) {
           addPartition(unconfirmed, partitionId);
+          if (!silentIds.contains(state.leaderId())) {
+            addPartition(ledOnThisSide, partitionId);
+          }
           TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
           if (state.countNodes(state.computeMask(cutPeerIds))
               >= topic.getConfig().getEffectiveMinIsr(state)) {
@@ -126,8 +134,11 @@ final class IsolationDetector {
     }
     // A majority beyond the cut can give a partition new replicas.
     boolean isInMinority = 2 * cutPeerIds.length > peers.getPeerCount();
+    if (isIsolated()) {
+      return new Partitions(unconfirmed, ledOnThisSide, hasConfirmedLeader);
+    }
     return new Partitions(
-        unconfirmed, isInMinority || isIsolated() ? unconfirmed : replaceable, hasConfirmedLeader);
+        unconfirmed, isInMinority ? unconfirmed : replaceable, hasConfirmedLeader);
   }
 
   private static void addPartition(Map<UUID, IntSet> partitions, PartitionId partitionId) {

@@ -54,6 +54,18 @@ class UnconfirmedLeaderTest {
     assertThat(scenario.getEventCount("protocol.closed_by_handler")).isZero();
   }
 
+  /** kafka-go fails its sends for as long as it has a response without their leader. */
+  @Test
+  void isolatedFollowerDoesNotWithholdLeaderBeyondTheCut() {
+    SimulatedClient client = createClient("");
+    assertThat(findLeader(client, 2, scenario.partition).isSuccess()).isTrue();
+    cutOffBrokers(2);
+    scenario.runForMillis(4_000);
+
+    assertThat(findLeader(client, 2, scenario.partition).error())
+        .isEqualTo(Errors.NETWORK_EXCEPTION);
+  }
+
   /** Broker 3 alone could commit, if it had not lost the controllers too. */
   @Test
   void keepsClientsOnceFailedFollowerHasReportedTheOutage() {
