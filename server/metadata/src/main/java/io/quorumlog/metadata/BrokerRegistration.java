@@ -31,6 +31,9 @@ public record BrokerRegistration(
     State state,
     long walPosition,
     boolean rolledBack) {
+  /** A metadata recovery gives this to a broker whose processes no metadata log has. */
+  public static final UUID UNKNOWN_INCARNATION_ID = new UUID(0, 0);
+
   /** A broker whose only client listener has the default name. */
   public BrokerRegistration(
       int brokerId,

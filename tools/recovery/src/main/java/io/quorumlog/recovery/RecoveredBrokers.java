@@ -122,7 +122,7 @@ final class RecoveredBrokers {
             new BrokerRegistration(
                 brokerId,
                 brokerEpoch,
-                /* incarnationId= */ new UUID(0, 0),
+                BrokerRegistration.UNKNOWN_INCARNATION_ID,
                 Objects.requireNonNull(directoryIdsByNodeId.get(brokerId)),
                 Map.of(),
                 Endpoint.UNKNOWN,

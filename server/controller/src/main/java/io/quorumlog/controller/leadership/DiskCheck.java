@@ -30,7 +30,9 @@ sealed interface DiskCheck {
   /** Compares {@code request} with the registration that it replaces. */
   static DiskCheck checkDisk(ClusterImage image, BrokerRegistration previous, Register request) {
     // The WAL positions of two directories are not comparable once both have been written.
-    if (isOtherCopy(previous, request) && previous.directoryId().equals(request.directoryId())) {
+    if (isOtherCopy(previous, request)
+        && previous.directoryId().equals(request.directoryId())
+        && !previous.incarnationId().equals(BrokerRegistration.UNKNOWN_INCARNATION_ID)) {
       return new RolledBack(
           previous.walPosition(),
           "its last registered process ran on another copy of its directory");
