@@ -83,4 +83,10 @@ public record Handovers(
           hasKnownCopy || later.hasKnownCopy);
     }
   }
+
+  /** Returns whether that broker has started on a copy of a disk whose process may still run. */
+  public boolean hasKnownCopy(int brokerId) {
+    DetachedProcess detached = detachedProcessesByBrokerId.get(brokerId);
+    return detached != null && detached.hasKnownCopy();
+  }
 }

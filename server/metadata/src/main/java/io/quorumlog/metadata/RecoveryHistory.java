@@ -39,6 +39,11 @@ public record RecoveryHistory(
     return new RecoveryHistory(partitionId, lastUncleanElection, disks);
   }
 
+  /** Returns whether an earlier disk of that broker may hold records that its current one lacks. */
+  public boolean hasReplacedDisk(int brokerId) {
+    return replacedDisks.stream().anyMatch(disk -> disk.brokerId() == brokerId);
+  }
+
   static RecoveryHistory createEmpty(PartitionId partitionId) {
     return new RecoveryHistory(partitionId, null, List.of());
   }

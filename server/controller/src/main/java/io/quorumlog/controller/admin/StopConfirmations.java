@@ -1,5 +1,6 @@
 package io.quorumlog.controller.admin;
 
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Setting;
 import io.quorumlog.controller.leadership.HandoverRule;
 import io.quorumlog.controller.liveness.BrokerContact;
@@ -9,6 +10,9 @@ import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.Handovers;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.metadata.RecoveryHistory;
+import io.quorumlog.metadata.RecoveryHistory.ReplacedDisk;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminRequest.BrokerConfiguration;
 import io.quorumlog.protocol.admin.AdminRequest.ConfigChange;
@@ -16,8 +20,11 @@ import io.quorumlog.protocol.admin.AdminRequest.ConfigureResources;
 import io.quorumlog.protocol.admin.AdminResponse;
 import io.quorumlog.protocol.admin.TopicResult;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
@@ -111,7 +118,46 @@ public final class StopConfirmations {
     LOG.warn(
         "Accepting the operator's statement that no fenced, unregistered or replaced process of brokers {} runs",
         brokerIds);
-    return List.of(new MetadataRecord.ConfirmBrokersStopped(brokerIds));
+    MetadataRecord confirmation = new MetadataRecord.ConfirmBrokersStopped(brokerIds);
+    List<RecoveryHistory> histories = recordKnownCopies(image, brokerIds);
+    return histories.isEmpty()
+        ? List.of(confirmation)
+        : List.of(new MetadataRecord.SetRecoveryHistories(histories), confirmation);
+  }
+
+  /**
+   * The confirmation removes the controller's record that a broker runs on a copy. Its leaderless
+   * partitions keep that fact, because an election of only copies is unclean.
+   */
+  private static List<RecoveryHistory> recordKnownCopies(
+      ClusterImage image, List<Integer> brokerIds) {
+    Map<PartitionId, RecoveryHistory> histories = new LinkedHashMap<>();
+    for (int brokerId : brokerIds) {
+      BrokerRegistration broker = image.getBroker(brokerId);
+      if (broker == null || !image.getHandovers().hasKnownCopy(brokerId)) {
+        continue;
+      }
+      var original =
+          new ReplacedDisk(
+              brokerId,
+              broker.directoryId(),
+              BrokerRegistration.UNKNOWN_INCARNATION_ID,
+              /* walPosition= */ Long.MAX_VALUE);
+      for (PartitionId partitionId : image.listPartitionsOfBroker(brokerId)) {
+        PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
+        RecoveryHistory history =
+            histories.getOrDefault(partitionId, image.getRecoveryStates().getHistory(partitionId));
+        if (state.leaderId() == PartitionState.NO_LEADER
+            && (state.elrMask() & state.getReplicaBit(brokerId)) != 0
+            && !history.hasReplacedDisk(brokerId)) {
+          histories.put(
+              partitionId,
+              history.withReplacedDisks(
+                  Stream.concat(history.replacedDisks().stream(), Stream.of(original)).toList()));
+        }
+      }
+    }
+    return List.copyOf(histories.values());
   }
 
   private static List<Integer> parseBrokerIds(BrokerConfiguration request) {

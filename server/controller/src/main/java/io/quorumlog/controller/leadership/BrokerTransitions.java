@@ -252,11 +252,18 @@ public final class BrokerTransitions {
       PartitionChange change) {
     int replicaBit = state.getReplicaBit(exchange.brokerId());
     RecoveryHistory history = image.getRecoveryStates().getHistory(partitionId);
-    List<ReplacedDisk> disks = new ArrayList<>(history.replacedDisks());
-    boolean isBack =
-        disks.removeIf(
-            disk -> disk.brokerId() == exchange.brokerId() && exchange.isBack().test(disk));
-    if (exchange.previousDisk() != null
+    // The broker's later disks are copies of one that is back, and have had no leader since.
+    List<ReplacedDisk> disks = new ArrayList<>();
+    boolean isBack = false;
+    for (ReplacedDisk disk : history.replacedDisks()) {
+      boolean isOwnDisk = disk.brokerId() == exchange.brokerId();
+      isBack |= isOwnDisk && exchange.isBack().test(disk);
+      if (!isOwnDisk || !isBack) {
+        disks.add(disk);
+      }
+    }
+    if (!isBack
+        && exchange.previousDisk() != null
         && ((state.isrMask() | state.elrMask()) & replicaBit) != 0) {
       disks.add(exchange.previousDisk());
     }

@@ -92,7 +92,7 @@ public final class RecoveryRule {
 
   /**
    * Evaluates the answers for one leaderless partition. An unregistered candidate is not awaited,
-   * but makes an election without a proof unclean.
+   * but makes an election without a proof unclean. So do ELR members that are all known copies.
    */
   public static Outcome evaluateAnswers(
       ClusterImage image, PartitionId partitionId, PartitionState state, ReplicaAnswers answers) {
@@ -118,6 +118,7 @@ public final class RecoveryRule {
     boolean missesInactiveBroker = false;
     boolean missesUnregisteredBroker = false;
     int intactElrCount = 0;
+    boolean hasOriginalDisk = false;
     int bestId = PartitionState.NO_LEADER;
     ReplicaPosition best = null;
     for (int index = 0; index < state.replicas().length; index++) {
@@ -142,6 +143,7 @@ public final class RecoveryRule {
                     partitionId, state, recovery, brokerId, answers, /* mayLackRecords= */ false));
           }
           intactElrCount++;
+          hasOriginalDisk |= !isKnownCopy(image, partitionId, brokerId);
         }
         // A tie goes to the earlier replica, which is the preferred one.
         if (!position.hasUnreadableTail() && (best == null || RANK.compare(position, best) > 0)) {
@@ -167,7 +169,7 @@ public final class RecoveryRule {
             recovery,
             bestId,
             answers,
-            skipsLongerLog || missesUnregisteredBroker);
+            skipsLongerLog || missesUnregisteredBroker || !hasOriginalDisk);
     return missesInactiveBroker
         ? new Outcome.AwaitsBrokers(election, intactElrCount)
         : new Outcome.Electable(election);
@@ -210,6 +212,11 @@ public final class RecoveryRule {
       PartitionState state, RecoveryState recovery, int brokerId, ReplicaPosition position) {
     return (state.getCandidateMask() & state.getReplicaBit(brokerId)) == 0
         && position.getLatestEpoch() < recovery.uncleanLeaderEpoch();
+  }
+
+  private static boolean isKnownCopy(ClusterImage image, PartitionId partitionId, int brokerId) {
+    return image.getHandovers().hasKnownCopy(brokerId)
+        || image.getRecoveryStates().getHistory(partitionId).hasReplacedDisk(brokerId);
   }
 
   /** Returns an offset that every complete log reaches. */

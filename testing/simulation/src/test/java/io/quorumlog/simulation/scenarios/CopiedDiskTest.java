@@ -1,9 +1,12 @@
 package io.quorumlog.simulation.scenarios;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.client.AdminRequests;
@@ -47,6 +50,7 @@ class CopiedDiskTest {
 
     recovery.confirmReplacedProcesses();
     scenario.assertReplicasHold("first");
+    assertThat(getUncleanLeaderEpoch()).isEqualTo(scenario.getState().leaderEpoch());
   }
 
   @ParameterizedTest
@@ -62,6 +66,7 @@ class CopiedDiskTest {
     restoreOriginals(originals);
 
     scenario.assertReplicasHold("first", "second");
+    assertThat(getUncleanLeaderEpoch()).isNotPositive();
   }
 
   @Test
@@ -242,6 +247,13 @@ class CopiedDiskTest {
 
   private void changeDisks(Consumer<SimulatedDisk> change) {
     IntStream.of(1, 2, 3).mapToObj(scenario::getDisk).forEach(change);
+  }
+
+  private int getUncleanLeaderEpoch() {
+    ClusterImage image = scenario.cluster.getImage();
+    var partitionId =
+        new PartitionId(requireNonNull(image.getTopic(scenario.partition.topic())).getId(), 0);
+    return image.getRecoveryStates().getState(partitionId).uncleanLeaderEpoch();
   }
 
   private void loseAllPower() {
