@@ -1,5 +1,6 @@
 package io.quorumlog.controller.liveness;
 
+import java.util.HashSet;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.LivenessMessage;
@@ -64,6 +65,9 @@ final class StandbyLink implements ConnectionHandler {
     if (clock.hasElapsed(unansweredSinceNanos, timeouts.maxSessionNanos() / 2)) {
       closeConnection();
     }
+    if (!incarnationIds.containsAll(queriedIds)) {
+      endSuspicionsExcept(incarnationIds);
+    }
     boolean isDue =
         unansweredSinceNanos == PauseAwareClock.NEVER
             && (queryNanos == PauseAwareClock.NEVER || clock.hasElapsed(queryNanos, periodNanos));
@@ -111,25 +115,33 @@ final class StandbyLink implements ConnectionHandler {
 
   @Override
   public void handleFrame(ByteBuf frame) {
-    report = keepDisconnections(StandbyReport.CODEC.decodeFully(frame));
+    report = mergeReport(StandbyReport.CODEC.decodeFully(frame));
     unansweredSinceNanos = report.queryNanos() == queryNanos ? PauseAwareClock.NEVER : queryNanos;
     reportListener.accept(report);
   }
 
+  /** An observation from one suspicion must not count for the next, which may start at once. */
+  private void endSuspicionsExcept(Set<UUID> incarnationIds) {
+    queriedIds = new HashSet<>(queriedIds);
+    queriedIds.retainAll(incarnationIds);
+    if (report != null) {
+      report = mergeReport(report);
+    }
+  }
+
   /**
-   * A standby reports a closed connection as {@link Status#UNCONNECTED} after a short time, because
+   * Returns {@code next} without the processes that are no longer suspected.
+   *
+   * <p>A standby reports a closed connection as {@link Status#UNCONNECTED} after a short time, because
    * it cannot tell an old close from one that belongs to the suspicion. A close that it has
    * reported during the suspicion stays evidence, so that a late peer or echo does not undo a
    * decision.
    */
-  private StandbyReport keepDisconnections(StandbyReport next) {
-    if (report == null) {
-      return next;
-    }
+  private StandbyReport mergeReport(StandbyReport next) {
     Map<UUID, Observation> observations = new HashMap<>();
     for (Map.Entry<UUID, Observation> entry : next.observations().entrySet()) {
       Observation observation = entry.getValue();
-      Observation previous = report.observations().get(entry.getKey());
+      Observation previous = report == null ? null : report.observations().get(entry.getKey());
       boolean wasDisconnected = previous != null && previous.status() == Status.DISCONNECTED;
       observations.put(
           entry.getKey(),
@@ -137,6 +149,7 @@ final class StandbyLink implements ConnectionHandler {
               ? new Observation(Status.DISCONNECTED, observation.silenceNanos())
               : observation);
     }
+    observations.keySet().retainAll(queriedIds);
     return new StandbyReport(
         next.queryNanos(), observations, next.heartbeats(), next.maxHeapBytes());
   }
