@@ -96,6 +96,9 @@ public final class FeatureLevels {
   /** The lowest level at which the active controller tells the brokers how far behind it is. */
   public static final int REPORTS_BACKLOG = 9;
 
+  /** The lowest level at which a broker's watchdog reports that it is paused and still runnable. */
+  public static final int PAUSE_REPORTS = 9;
+
   /** The lowest level at which a replication frame states its sender's shortage of CPU time. */
   public static final int REPORTS_CPU_PRESSURE = 7;
 

@@ -97,6 +97,11 @@ final class HeartbeatLink implements ConnectionHandler {
     return isObsolete;
   }
 
+  /** Returns whether the controller has answered on a connection of at least {@code level}. */
+  boolean hasReachedFeatureLevel(int level) {
+    return status != null && connection != null && connection.getFeatureLevel() >= level;
+  }
+
   boolean hasClosedSince(long sinceNanos) {
     return connection == null && closeNanos > sinceNanos;
   }

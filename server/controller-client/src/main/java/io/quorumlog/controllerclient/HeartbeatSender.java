@@ -1,5 +1,6 @@
 package io.quorumlog.controllerclient;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.message.ControllerStatus;
@@ -52,6 +53,7 @@ final class HeartbeatSender {
   private final StallDetector stalls;
   private final LatencyMeter latency = new LatencyMeter();
   private final StealMeter steal;
+  private final PauseReportLink pauseReports;
   private HeartbeatSample latestSample;
   private volatile QuorumView view = QuorumView.EMPTY;
   private @Nullable Timer sampleTimer;
@@ -78,6 +80,7 @@ final class HeartbeatSender {
     this.loop = loop;
     this.mainLoop = mainLoop;
     this.steal = new StealMeter(loop);
+    this.pauseReports = new PauseReportLink(loop);
     this.routeListener = routeListener;
     this.latestSample = firstSample;
     this.intervalNanos = settings.get(SessionSettings.HEARTBEAT_INTERVAL).toNanos();
@@ -139,7 +142,17 @@ final class HeartbeatSender {
       if (!isSparse || link.isDueBefore(nowNanos + intervalNanos / 2)) {
         link.sendHeartbeat(createHeartbeat(isSparse));
       }
+      if (acceptsPauseReports(link)) {
+        pauseReports.maintainConnection(link.getHop(), latestSample.incarnationId());
+      }
     }
+  }
+
+  private boolean acceptsPauseReports(HeartbeatLink link) {
+    ControllerRoute route = view.route();
+    return route != null
+        && route.leaderId() == link.getHop().controllerId()
+        && link.hasReachedFeatureLevel(FeatureLevels.PAUSE_REPORTS);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.PartitionId;
@@ -111,6 +112,27 @@ class FencingTest {
     cluster.runForMillis(60_000);
     cluster.getBroker(3).machine.pause();
     cluster.waitForState(3, State.FENCED, 410);
+  }
+
+  /**
+   * A pause of 215 ms delays a heartbeat by 115 to 215 ms, which gives a timeout of exactly 900 ms.
+   * It runs from the next heartbeat, which is due within 100 ms.
+   */
+  @ParameterizedTest
+  @CsvSource({"50, 900", "11000, 900", "28000, 900", "60000, 300"})
+  void fencesBrokerThatHasBeenLateAtItsExactTimeout(int idleMillis, int expectedTimeoutMillis) {
+    var cluster = new ControlPlane(21, 3, 4);
+    SimulatedMachine machine = cluster.getBroker(1).machine;
+    machine.pause();
+    cluster.runForMillis(215);
+    machine.resume();
+    cluster.runForMillis(idleMillis);
+
+    machine.pause();
+
+    cluster.runForMillis(expectedTimeoutMillis - 1);
+    assertThat(cluster.getFencingCount()).isZero();
+    cluster.waitForState(1, State.FENCED, 111);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
@@ -75,6 +76,9 @@ final class ScriptedBroker implements LocalReplicas {
                       runtime.getDisk(), NodeIdentity.Role.BROKER, id, loop.getRandom());
               var history = new IncarnationHistory(runtime, loop, identity, walPosition);
               MetadataLoader loader = new MetadataLoader(loop);
+              loader.addListener(
+                  ListenerStage.FEATURE_LEVEL,
+                  delta -> runtime.setFeatureLevel(delta.image().getFeatures().level()));
               QuorumSession session =
                   new QuorumSession(
                       runtime,

@@ -46,7 +46,13 @@ public enum Service {
   NODE_HEALTH,
   /** The markers and verifications of transactions, between any two brokers. */
   @WireTag(15)
-  TRANSACTIONS;
+  TRANSACTIONS,
+  /**
+   * An idle connection from a broker to a controller. The broker's watchdog resets it when the loop
+   * that has opened it is late while a thread of the process is runnable.
+   */
+  @WireTag(16)
+  PAUSE_REPORT;
 
   /** Returns the number that selects this service in a handshake. */
   public int getCode() {

@@ -53,6 +53,10 @@ final class PeerTarget implements Target {
     if (service == Service.TRANSACTIONS) {
       runTransactions(cluster);
     }
+    if (service == Service.PAUSE_REPORT) {
+      // Each broker repeats its only frame after 10 s.
+      cluster.getSimulator().runFor(Duration.ofSeconds(11));
+    }
     runFailovers(cluster, partition);
     cluster.getSimulator().getNetwork().setFrameFilter((_, frame) -> frame);
     if (!mutator.accepted) {

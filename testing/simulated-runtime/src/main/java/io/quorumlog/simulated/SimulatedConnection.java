@@ -195,6 +195,12 @@ final class SimulatedConnection implements Connection {
     failWith(CloseReason.CLOSED_BY_PEER);
   }
 
+  /** Reports a reset to both ends, of which this one is paused. */
+  void resetByWatchdog() {
+    sendClose(CloseReason.CLOSED_BY_PEER);
+    failWith(CloseReason.ERROR);
+  }
+
   @Nullable Service getService() {
     return service;
   }

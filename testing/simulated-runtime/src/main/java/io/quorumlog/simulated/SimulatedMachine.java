@@ -1,5 +1,6 @@
 package io.quorumlog.simulated;
 
+import io.quorumlog.runtime.Service;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.runtime.MemoryBudget;
 import java.time.Duration;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedMachine {
   private static final int INTERNAL_PORT = 9192;
+
+  /** The real watchdog reports 160 to 260 ms after the last heartbeat. */
+  private static final Duration PAUSE_REPORT_DELAY = Duration.ofMillis(160);
 
   private final Simulator simulator;
   private final String host;
@@ -199,6 +203,24 @@ public final class SimulatedMachine {
     if (process != null) {
       process.setPaused(true);
     }
+  }
+
+  /**
+   * Like {@link #pause}, but a thread stays runnable, as in a garbage collection or a wait for a
+   * core. The process's watchdog then resets its {@link Service#PAUSE_REPORT} connections.
+   */
+  public void pauseRunnable() {
+    SimulatedProcess paused = Objects.requireNonNull(process);
+    paused.setPaused(true);
+    simulator.schedule(
+        PAUSE_REPORT_DELAY,
+        () -> {
+          for (SimulatedConnection connection : List.copyOf(paused.connections)) {
+            if (paused.isPaused() && connection.getService() == Service.PAUSE_REPORT) {
+              connection.resetByWatchdog();
+            }
+          }
+        });
   }
 
   public void resume() {

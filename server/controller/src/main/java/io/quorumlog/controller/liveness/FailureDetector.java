@@ -256,10 +256,18 @@ final class FailureDetector {
         peers,
         crashDetector.hasRefused(incarnationId),
         broker.state() == State.SHUTTING_DOWN || (hasLiveSuccessor && !isAlive(broker)),
-        Math.max(
-            table.getSessionTimeoutNanos(incarnationId),
-            hostTimeouts.getTimeoutNanos(broker.internalEndpoint().host())),
+        getSessionTimeoutNanos(broker, hostTimeouts),
         findStall(broker));
+  }
+
+  private long getSessionTimeoutNanos(BrokerRegistration broker, HostTimeouts hostTimeouts) {
+    UUID incarnationId = broker.incarnationId();
+    if (table.hasPauseReport(incarnationId) && !crashDetector.hasRefused(incarnationId)) {
+      return timeouts.maxSessionNanos();
+    }
+    return Math.max(
+        table.getSessionTimeoutNanos(incarnationId),
+        hostTimeouts.getTimeoutNanos(broker.internalEndpoint().host()));
   }
 
   private FencingRule.@Nullable Stall findStall(BrokerRegistration broker) {

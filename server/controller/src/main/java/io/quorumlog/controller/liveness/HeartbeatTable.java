@@ -38,6 +38,9 @@ final class HeartbeatTable {
     /** The arrival time of the latest heartbeat that reported no stall. */
     long lastProgressNanos;
 
+    /** When the watchdog reported a pause, unless the process has enabled the next report since. */
+    long pauseReportNanos = PauseAwareClock.NEVER;
+
     Entry(Heartbeat heartbeat) {
       this.heartbeat = heartbeat;
     }
@@ -105,6 +108,36 @@ final class HeartbeatTable {
         && heartbeat.appliedOffset() >= entry.heartbeat.appliedOffset()) {
       entry.setHeartbeat(heartbeat, arrivalNanos);
     }
+  }
+
+  /**
+   * Records the end of a connection for pause reports. While heartbeats are on time, that is a crash
+   * or a reset by the network, and no report.
+   */
+  void recordPauseReport(UUID incarnationId) {
+    Entry entry = entries.get(incarnationId);
+    long nowNanos = clock.getNanos();
+    if (entry != null
+        && nowNanos - entry.directArrivalNanos > 3 * entry.heartbeat.timing().intervalNanos() / 2) {
+      entry.pauseReportNanos = nowNanos;
+    }
+  }
+
+  void clearPauseReport(UUID incarnationId) {
+    Entry entry = entries.get(incarnationId);
+    if (entry != null) {
+      entry.pauseReportNanos = PauseAwareClock.NEVER;
+    }
+  }
+
+  /**
+   * Returns whether the process is reported as paused and runnable. A report also covers a pause
+   * that starts before the next one can be sent, unless that takes the maximum session timeout.
+   */
+  boolean hasPauseReport(UUID incarnationId) {
+    Entry entry = entries.get(incarnationId);
+    return entry != null
+        && entry.pauseReportNanos > entry.directArrivalNanos - timeouts.maxSessionNanos();
   }
 
   /**

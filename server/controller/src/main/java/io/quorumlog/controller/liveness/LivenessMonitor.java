@@ -57,6 +57,7 @@ public final class LivenessMonitor {
   private final PauseAwareClock clock;
   private final HeartbeatTable table;
   private final HeartbeatServer server;
+  private final PauseReportServer pauseReports;
   private final Standbys standbys;
   private final CrashDetector crashDetector;
   private final FailureDetector detector;
@@ -99,6 +100,7 @@ public final class LivenessMonitor {
     this.table = new HeartbeatTable(clock, timeouts, heaps);
     this.server =
         new HeartbeatServer(loop, timeouts, table, heaps.getOwnHeapBytes(), new HeartbeatEvents());
+    this.pauseReports = new PauseReportServer(table);
     this.standbys = new Standbys(network, clock, timeouts, table, heaps, this::scheduleEvaluation);
     this.crashDetector = new CrashDetector(loop, timeouts, this::scheduleEvaluation);
     this.detector = new FailureDetector(clock, timeouts, table, standbys, crashDetector, image);
@@ -112,6 +114,7 @@ public final class LivenessMonitor {
     this.watchdog = new LoopWatchdog(loop, controllerLoop, clock, timeouts.controllerStallNanos());
 
     network.serve(Service.HEARTBEAT, server::acceptConnection);
+    network.serve(Service.PAUSE_REPORT, pauseReports::acceptConnection);
     network.serve(
         Service.RELAY, connection -> new RelayConnection(network, this::findTarget, connection));
     loop.schedule(timeouts.getTickNanos(), this::runTick);
@@ -239,6 +242,7 @@ public final class LivenessMonitor {
     clock.recordTick(timeouts.getTickNanos());
     if (++tickCount % TICKS_PER_CLEANUP == 0) {
       server.closeIdleConnections();
+      pauseReports.closeIdleConnections();
       table.removeStaleEntries(detector.getImage());
     }
     long backlogStartNanos = Math.min(oldestRequestNanos, watchdog.getProbeStartNanos());

@@ -128,6 +128,8 @@ record SystemNetwork(SystemEventLoop loop, Transport transport) implements Netwo
       SocketCloseOrder.closeFirstOnExit(loop, channel);
     } else if (service == Service.HEARTBEAT) {
       loop.runtime.getWatchdog().watchHeartbeatSocket(channel);
+    } else if (service == Service.PAUSE_REPORT) {
+      loop.runtime.getWatchdog().watchPauseReportSocket(channel, loop);
     }
     NetworkSecurity security = loop.runtime.getSecurity();
     TlsContext tls = security.findNodeTls();

@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -38,6 +39,7 @@ public final class Watchdog {
           "--enable-native-access=ALL-UNNAMED");
 
   private final Map<Integer, ResetPermit> permitsByDescriptor = new ConcurrentHashMap<>();
+  private final AtomicBoolean watchesHeartbeatLoop = new AtomicBoolean();
   private volatile @Nullable WatchdogTable table;
 
   /**
@@ -57,7 +59,7 @@ public final class Watchdog {
         // Without Yama the call fails, and is not needed.
         var _ = Libc.callFunction("prctl", PR_SET_PTRACER, process.pid(), 0, 0, 0);
         table = newTable;
-        loop.execute(() -> reportProgress(loop, newTable));
+        loop.execute(() -> reportProgress(loop, newTable::recordProgress));
       } finally {
         Files.delete(file);
       }
@@ -92,6 +94,16 @@ public final class Watchdog {
     ResetPermit.expireOnClose(channel);
   }
 
+  /** {@code heartbeatLoop} is the current loop, and the same in each call. */
+  void watchPauseReportSocket(Channel channel, EventLoop heartbeatLoop) {
+    WatchdogTable currentTable = table;
+    if (currentTable != null && !watchesHeartbeatLoop.getAndSet(true)) {
+      reportProgress(heartbeatLoop, currentTable::recordHeartbeatLoopProgress);
+    }
+    watchSocket(channel, SocketKind.PAUSE_REPORT);
+    ResetPermit.expireOnClose(channel);
+  }
+
   private void watchSocket(Channel channel, SocketKind kind) {
     WatchdogTable currentTable = table;
     if (currentTable != null
@@ -105,6 +117,9 @@ public final class Watchdog {
         previous.expire();
       }
       currentTable.includeDescriptor(descriptor);
+      if (kind == SocketKind.PAUSE_REPORT) {
+        currentTable.setPauseReportDescriptor(descriptor);
+      }
       permit.attachTo(channel);
       permit.grant();
     }
@@ -135,10 +150,10 @@ public final class Watchdog {
         .start();
   }
 
-  private static void reportProgress(EventLoop loop, WatchdogTable table) {
-    table.recordProgress();
+  private static void reportProgress(EventLoop loop, Runnable recorder) {
+    recorder.run();
     loop.scheduleAligned(
         TimeUnit.MILLISECONDS.toNanos(WatchdogProcess.PROGRESS_INTERVAL_MILLIS),
-        () -> reportProgress(loop, table));
+        () -> reportProgress(loop, recorder));
   }
 }

@@ -9,7 +9,8 @@ import java.nio.file.Path;
 
 /**
  * A broker's child process, which resets the client connections while the broker's main loop does
- * not run. The kernel would keep them open, and clients would wait for their own timeouts.
+ * not run. The kernel would keep them open, and clients would wait for their own timeouts. It also
+ * tells the controllers when the broker only waits for a core or for its garbage collector.
  *
  * <p>It holds a socket only for the instant of its reset, and exits with the broker. Its argument
  * is the broker's pid, and its standard input is the {@link WatchdogTable}.
@@ -19,6 +20,12 @@ final class WatchdogProcess {
 
   /** Counted in this process's own waits, so that a pause of the whole machine is no freeze. */
   private static final int FREEZE_INTERVAL_COUNT = 6;
+
+  /**
+   * The heartbeat that is due after 100 ms is then more than half an interval late, and the report
+   * leaves at least 140 ms before the default session timeout ends.
+   */
+  private static final int PAUSE_MILLIS = 160;
 
   // These numbers are the same on all architectures.
   private static final long SYS_PIDFD_OPEN = 434;
@@ -30,6 +37,7 @@ final class WatchdogProcess {
   private static final int SIOCOUTQ = 0x5411;
 
   private final WatchdogTable table = new WatchdogTable(Path.of("/proc/self/fd/0"));
+  private final long brokerPid;
   private final int brokerHandle;
 
   /** The struct pollfd of {@link #brokerHandle}, which becomes readable when the broker exits. */
@@ -41,6 +49,7 @@ final class WatchdogProcess {
   private final MemorySegment unacknowledgedBytes = Arena.global().allocate(ValueLayout.JAVA_INT);
 
   private WatchdogProcess(long brokerPid) throws IOException {
+    this.brokerPid = brokerPid;
     brokerHandle = Libc.callChecked("syscall", SYS_PIDFD_OPEN, brokerPid, 0);
     exitPoll = Arena.global().allocateFrom(ValueLayout.JAVA_INT, brokerHandle, POLLIN);
   }
@@ -69,9 +78,14 @@ final class WatchdogProcess {
   private void watchBroker() throws IOException {
     // Reports a missing permission at start-up.
     Libc.callChecked("close", Libc.callChecked("syscall", SYS_PIDFD_GETFD, brokerHandle, 2, 0));
+    // Loads the classes that a report would otherwise wait for.
+    var _ = ProcessThreads.hasRunnableThread(brokerPid);
     int progressCount = 0;
     long missedCount = 0;
     while (Libc.callFunction("poll", exitPoll.address(), 1, PROGRESS_INTERVAL_MILLIS) <= 0) {
+      if (table.getHeartbeatLoopSilenceMillis() >= PAUSE_MILLIS) {
+        reportPauseIfRunnable(progressCount);
+      }
       missedCount = table.getProgressCount() == progressCount ? missedCount + 1 : 0;
       progressCount = table.getProgressCount();
       if (missedCount >= FREEZE_INTERVAL_COUNT) {
@@ -80,10 +94,19 @@ final class WatchdogProcess {
     }
   }
 
+  private void reportPauseIfRunnable(int progressCount) throws IOException {
+    int descriptor = table.getPauseReportDescriptor();
+    int entry = table.getEntry(descriptor);
+    if (entry > 0 && WatchdogTable.getKind(entry) == SocketKind.PAUSE_REPORT && ProcessThreads.hasRunnableThread(brokerPid)) {
+      resetSocket(descriptor, entry, progressCount);
+    }
+  }
+
   private void resetSockets(boolean includesHeartbeats, int progressCount) throws IOException {
     for (int descriptor = 0; descriptor < table.getDescriptorBound(); descriptor++) {
       int entry = table.getEntry(descriptor);
       if (entry > 0
+          && WatchdogTable.getKind(entry) != SocketKind.PAUSE_REPORT
           && (includesHeartbeats || WatchdogTable.getKind(entry) != SocketKind.HEARTBEAT)
           && table.getProgressCount() == progressCount) {
         resetSocket(descriptor, entry, progressCount);

@@ -1,5 +1,6 @@
 package io.quorumlog.runtime.system;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -19,11 +20,13 @@ final class WatchdogTable {
   /** Sockets with a higher descriptor are never reset. */
   static final int DESCRIPTOR_COUNT = 1 << 17;
 
-  static final int SIZE_BYTES = (DESCRIPTOR_COUNT + 2) * Integer.BYTES;
+  static final int SIZE_BYTES = (DESCRIPTOR_COUNT + 4) * Integer.BYTES;
 
   private static final int KIND_BITS = 3;
   private static final int PROGRESS_OFFSET = DESCRIPTOR_COUNT * Integer.BYTES;
   private static final int BOUND_OFFSET = PROGRESS_OFFSET + Integer.BYTES;
+  private static final int HEARTBEAT_TIME_OFFSET = BOUND_OFFSET + Integer.BYTES;
+  private static final int PAUSE_REPORT_OFFSET = HEARTBEAT_TIME_OFFSET + Integer.BYTES;
   private static final VarHandle INT_HANDLE =
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
@@ -39,7 +42,9 @@ final class WatchdogTable {
     /** Accepts and closes its new connections. */
     LISTENER,
     /** Resets it only when the freeze begins, which tells the controllers that clients are free. */
-    HEARTBEAT
+    HEARTBEAT,
+    /** Resets it while the heartbeat loop is late and a thread of the broker is runnable. */
+    PAUSE_REPORT
   }
 
   private final ByteBuffer memory;
@@ -88,5 +93,29 @@ final class WatchdogTable {
 
   void recordProgress() {
     INT_HANDLE.setVolatile(memory, PROGRESS_OFFSET, getProgressCount() + 1);
+  }
+
+  /** Returns the descriptor of the latest {@link SocketKind#PAUSE_REPORT}, to save a search. */
+  int getPauseReportDescriptor() {
+    return (int) INT_HANDLE.getVolatile(memory, PAUSE_REPORT_OFFSET);
+  }
+
+  void setPauseReportDescriptor(int descriptor) {
+    INT_HANDLE.setVolatile(memory, PAUSE_REPORT_OFFSET, descriptor);
+  }
+
+  void recordHeartbeatLoopProgress() {
+    INT_HANDLE.setVolatile(memory, HEARTBEAT_TIME_OFFSET, getMonotonicMillis());
+  }
+
+  /** Returns the time since {@link #recordHeartbeatLoopProgress}, or 0 before its first call. */
+  int getHeartbeatLoopSilenceMillis() {
+    int progressMillis = (int) INT_HANDLE.getVolatile(memory, HEARTBEAT_TIME_OFFSET);
+    return progressMillis == 0 ? 0 : getMonotonicMillis() - progressMillis;
+  }
+
+  /** Both processes read CLOCK_MONOTONIC. The value wraps around, so only differences count. */
+  private static int getMonotonicMillis() {
+    return (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 }

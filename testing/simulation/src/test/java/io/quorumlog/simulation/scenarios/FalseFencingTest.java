@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Controller and network faults that have fenced healthy brokers in other systems. */
 class FalseFencingTest {
@@ -106,12 +105,13 @@ class FalseFencingTest {
     scenario.waitForLeaderOtherThan(1);
   }
 
-  /** A starved JVM that handled records of 90 MB has paused for this long. */
-  @Test
-  @ExpectedToFail("a first pause above the session timeout is indistinguishable from a power loss")
-  void fencesNobodyForFirstLongPause() {
-    scenario.getMachine(1).pause();
-    scenario.runForMillis(989);
+  /** Starved JVMs have paused for this long. A stopped one looks the same but for the report. */
+  @ParameterizedTest
+  @ValueSource(ints = {989, 2500})
+  void fencesNobodyForFirstLongPause(int pauseMillis) {
+    scenario.runForMillis(4000);
+    scenario.getMachine(1).pauseRunnable();
+    scenario.runForMillis(pauseMillis);
     scenario.getMachine(1).resume();
     scenario.runForMillis(1000);
 
