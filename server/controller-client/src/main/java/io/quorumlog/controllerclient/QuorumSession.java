@@ -182,7 +182,7 @@ public final class QuorumSession implements ControllerSession {
       byte[] request, long timeoutNanos, Consumer<byte @Nullable []> callback) {
     long sequence = nextAdminSequence++;
     pendingAdminSequences.add(sequence);
-    sendAndApplyRequest(
+    sendAndSyncRequest(
         new ControllerRequest.Administer(
             brokerId, getBrokerEpoch(), sequence, pendingAdminSequences.first(), request),
         timeoutNanos,
@@ -196,7 +196,7 @@ public final class QuorumSession implements ControllerSession {
   @Override
   public void changeVoters(
       VoterChange change, long timeoutNanos, Consumer<VoterChange.@Nullable Result> callback) {
-    sendAndApplyRequest(
+    sendAndSyncRequest(
         new ControllerRequest.ChangeVoters(change),
         timeoutNanos,
         response ->
@@ -209,7 +209,7 @@ public final class QuorumSession implements ControllerSession {
   @Override
   public void raiseFeatureLevel(
       int level, boolean validateOnly, long timeoutNanos, Consumer<ControllerResponse> callback) {
-    sendAndApplyRequest(
+    sendAndSyncRequest(
         new ControllerRequest.RaiseFeatureLevel(level, validateOnly), timeoutNanos, callback);
   }
 
@@ -252,6 +252,24 @@ public final class QuorumSession implements ControllerSession {
                 TimeUnit.NANOSECONDS.toMillis(shutdownTimeoutNanos));
           }
           onComplete.run();
+        });
+  }
+
+  /**
+   * Like {@link #sendAndApplyRequest}, but also syncs the effects, so that {@code recover-metadata}
+   * finds every acknowledged change.
+   */
+  private void sendAndSyncRequest(
+      ControllerRequest request, long timeoutNanos, Consumer<ControllerResponse> callback) {
+    sendAndApplyRequest(
+        request,
+        timeoutNanos,
+        response -> {
+          if (response instanceof ControllerResponse.Unavailable) {
+            callback.accept(response);
+          } else {
+            observer.waitForSync(() -> callback.accept(response));
+          }
         });
   }
 

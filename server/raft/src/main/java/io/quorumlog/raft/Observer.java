@@ -40,6 +40,13 @@ public interface Observer {
   /** Writes the file that a vote would change, and runs {@code callback} once it is durable. */
   void rewriteWitnessState(Runnable callback);
 
+  /**
+   * Runs {@code callback} once the applied entries would survive a power loss together with the
+   * loss of all controller disks. On a full or hung disk it runs when the other observers have had
+   * time to sync them.
+   */
+  void waitForSync(Runnable callback);
+
   /** Asks for the next entries before the other observers, because writes wait for them. */
   void prioritizeFetch();
 

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Entries are applied at once and synced later. A committed entry is never dropped, and a
  * restarted broker acts on nothing before it has fetched the log up to its new registration. So the
- * local copy only shortens a restart, and backs up the controllers.
+ * local copy only shortens a restart, and backs up the controllers, for which {@link SyncWaiters}
+ * syncs it before an acknowledgement.
  */
 final class MetadataFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataFetcher.class);

@@ -44,6 +44,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   private final DivergenceDetector divergence;
   private final MetadataFetcher fetcher;
   private final Witness witness;
+  private final SyncWaiters syncWaiters;
   private final long recoveredEndOffset;
 
   /** The addresses to store once this process has registered, or null if the file has them. */
@@ -91,6 +92,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
             links,
             voterId -> isUsableSource(voterId) && !divergence.hasDiverged(voterId));
     witness = new Witness(log, () -> mayBeCopy);
+    syncWaiters = new SyncWaiters(loop, log);
     Endpoint ownEndpoint =
         NodeSettings.getAdvertisedEndpoint(settings, NodeSettings.INTERNAL_LISTENER);
     Collection<Endpoint> controllerEndpoints = settings.get(NodeSettings.VOTERS).values();
@@ -162,6 +164,11 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   public void rewriteWitnessState(Runnable callback) {
     log.rewriteState();
     log.runAfterStateSync(callback);
+  }
+
+  @Override
+  public void waitForSync(Runnable callback) {
+    syncWaiters.addWaiter(callback);
   }
 
   @Override
@@ -262,6 +269,7 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   private void handleSync() {
     mayLinksBeOutdated = true;
     fetcher.handleSync();
+    syncWaiters.releaseWaiters();
   }
 
   private void updateLinks() {

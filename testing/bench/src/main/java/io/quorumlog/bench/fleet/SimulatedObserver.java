@@ -139,6 +139,11 @@ final class SimulatedObserver implements Observer, VoterLink.Listener<FetchMessa
   }
 
   @Override
+  public void waitForSync(Runnable callback) {
+    callback.run();
+  }
+
+  @Override
   public void rewriteWitnessState(Runnable callback) {
     callback.run();
   }
