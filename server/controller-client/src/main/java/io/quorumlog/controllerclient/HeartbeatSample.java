@@ -12,6 +12,7 @@ import java.util.UUID;
  * @param syncStallNanos for how long the unfinished WAL sync, or a write that blocks new metadata,
  *     has been running, or 0
  * @param metadataWriteAgeNanos for how long a write of the metadata log has been running, or 0
+ * @param idleStallNanos the part of that time in which no WAL sync has completed
  * @param delays those of the latest heartbeat interval
  * @param voterIds the committed voters that the broker knows
  */
@@ -26,6 +27,7 @@ record HeartbeatSample(
     long registeredNanos,
     long syncStallNanos,
     long metadataWriteAgeNanos,
+    long idleStallNanos,
     boolean isDiskNearlyFull,
     Delays delays,
     List<PeerObservation> peers,

@@ -215,11 +215,13 @@ final class HeartbeatSender {
         Math.max(missedSampleCount * sampleTimeoutNanos, latestSample.syncStallNanos()),
         pauseNanos,
         missedSampleCount > 0 && mainLoop.isRunnable());
+    stalls.recordIdleStall(latestSample.idleStallNanos());
     if (!wasStalled && stalls.isStalled(nowNanos)) {
       LOG.warn(
-          "Reporting a stall: the main event loop is {} ms late, and a WAL sync has taken {} ms",
+          "Reporting a stall: the main event loop is {} ms late, a WAL sync has taken {} ms, and a metadata write {} ms",
           TimeUnit.NANOSECONDS.toMillis(missedSampleCount * sampleTimeoutNanos),
-          TimeUnit.NANOSECONDS.toMillis(latestSample.syncStallNanos()));
+          TimeUnit.NANOSECONDS.toMillis(latestSample.syncStallNanos()),
+          TimeUnit.NANOSECONDS.toMillis(latestSample.metadataWriteAgeNanos()));
     }
     HeartbeatSample.Delays delays = latestSample.delays();
     // An early sample does not count, and a pause counts for at most two intervals.

@@ -45,6 +45,7 @@ public final class QuorumSession implements ControllerSession {
   private final IsrProposalSender isrProposals;
   private final Registrar registrar;
   private final MetadataBarrier barrier;
+  private final IdleDiskProbe diskProbe;
   private final long responseTimeoutNanos;
   private final long shutdownTimeoutNanos;
   private final SortedSet<Long> pendingAdminSequences = new TreeSet<>();
@@ -80,6 +81,8 @@ public final class QuorumSession implements ControllerSession {
     this.barrier = new MetadataBarrier(loop, metadata, channel);
     this.registrar =
         new Registrar(runtime, loop, settings, identity, history, metadata, channel, barrier);
+    this.diskProbe =
+        new IdleDiskProbe(observer, settings.get(SessionSettings.STALL_TIMEOUT).toNanos());
     this.responseTimeoutNanos = settings.get(SessionSettings.RESPONSE_TIMEOUT).toNanos();
     this.shutdownTimeoutNanos = settings.get(SessionSettings.SHUTDOWN_TIMEOUT).toNanos();
   }
@@ -355,6 +358,7 @@ public final class QuorumSession implements ControllerSession {
         reportedState == null ? 0 : nowNanos - registrationNanos,
         Math.max(localReplicas.getSyncStallNanos(), observer.getStallNanos()),
         observer.getWriteAgeNanos(),
+        diskProbe.measureStallNanos(nowNanos, localReplicas.getSyncedWalPosition()),
         localReplicas.isDiskNearlyFull(),
         delays,
         localReplicas.listPeerObservations(),

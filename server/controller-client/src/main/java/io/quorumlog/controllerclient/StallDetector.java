@@ -16,6 +16,9 @@ final class StallDetector {
   /** The value of {@link #currentDelayNanos} when the late loop was last seen runnable, or 0. */
   private long runnableDelayNanos;
 
+  /** See {@link #recordIdleStall}. */
+  private long idleStallNanos;
+
   StallDetector(long minTimeoutNanos) {
     this.minTimeoutNanos = minTimeoutNanos;
   }
@@ -38,14 +41,23 @@ final class StallDetector {
     currentDelayNanos = delayNanos;
   }
 
+  /**
+   * Records for how long the disk has completed no write while no WAL sync waits for it. That
+   * delays no client, and a metadata write can need several syncs. So it is a delay only from the
+   * minimum timeout, and a stall from the maximum.
+   */
+  void recordIdleStall(long stallNanos) {
+    idleStallNanos = stallNanos < minTimeoutNanos ? 0 : stallNanos;
+  }
+
   boolean isStalled(long nowNanos) {
     long maxTimeoutNanos = DelayHistory.TIMEOUT_PER_DELAY * minTimeoutNanos;
     long timeoutNanos = endedDelays.getTimeoutNanos(nowNanos, minTimeoutNanos, maxTimeoutNanos);
-    return currentDelayNanos >= Math.min(runnableDelayNanos + timeoutNanos, maxTimeoutNanos);
+    return currentDelayNanos >= Math.min(runnableDelayNanos + timeoutNanos, maxTimeoutNanos) || idleStallNanos >= maxTimeoutNanos;
   }
 
   /** Returns the longest recent delay, including the current one. */
   long getWorkDelayNanos(long nowNanos) {
-    return Math.max(currentDelayNanos, endedDelays.getMaxDelayNanos(nowNanos));
+    return Math.max(Math.max(currentDelayNanos, idleStallNanos), endedDelays.getMaxDelayNanos(nowNanos));
   }
 }

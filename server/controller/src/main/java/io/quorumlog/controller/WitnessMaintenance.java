@@ -46,7 +46,7 @@ final class WitnessMaintenance {
     }
   }
 
-  /** A broker without WAL writes stays unfenced while its disk hangs, so no delta shows that. */
+  /** A broker without WAL writes is fenced only seconds after its disk has started to hang. */
   void handleHeartbeats(Collection<Heartbeat> heartbeats) {
     for (Heartbeat heartbeat : heartbeats) {
       isUpdateDue |= heartbeat.isMetadataWriteStalled();

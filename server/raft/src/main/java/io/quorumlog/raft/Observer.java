@@ -34,6 +34,9 @@ public interface Observer {
   /** Returns the age of the disk write behind which a vote as a witness would wait, or 0. */
   long getWriteAgeNanos();
 
+  /** Overwrites and syncs one sector, so that {@link #getWriteAgeNanos} shows a hung disk. */
+  void probeDisk();
+
   /** Returns whether a vote of this observer as a witness counts toward a quorum. */
   boolean canVote();
 

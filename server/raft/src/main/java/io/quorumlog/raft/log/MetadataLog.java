@@ -281,6 +281,12 @@ public final class MetadataLog {
     }
   }
 
+  /** Writes and syncs the {@link SyncMarker} even if it has not changed. */
+  public void syncMarker() {
+    isMarkerSyncDue = true;
+    requestWrite();
+  }
+
   /** Makes all changes so far durable soon, together with those that follow. */
   public void requestLazyWrite() {
     if (!isLazyWriteScheduled) {

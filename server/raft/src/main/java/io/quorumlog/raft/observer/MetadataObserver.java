@@ -156,6 +156,11 @@ public final class MetadataObserver implements Observer, VoterLink.Listener<Fetc
   }
 
   @Override
+  public void probeDisk() {
+    log.syncMarker();
+  }
+
+  @Override
   public boolean canVote() {
     return !witness.hasLostData();
   }

@@ -139,6 +139,9 @@ final class SimulatedObserver implements Observer, VoterLink.Listener<FetchMessa
   }
 
   @Override
+  public void probeDisk() {}
+
+  @Override
   public void waitForSync(Runnable callback) {
     callback.run();
   }

@@ -254,7 +254,6 @@ class BareMajorityTest {
   }
 
   @Test
-  @ExpectedToFail("only a stalled WAL sync, or a write that blocks new metadata, fences a broker")
   void fencesIdleBrokerWhoseDiskHangs() {
     Scenario scenario = createScenario(3, 6, 3);
     scenario.getDisk(6).setStalled(true);
@@ -263,6 +262,36 @@ class BareMajorityTest {
     scenario.runForMillis(15_000);
 
     assertThat(scenario.cluster.isFenced(6)).isTrue();
+  }
+
+  @Test
+  void fencesBrokerWhoseDiskHangsInIdleClusterUntilItRecovers() {
+    Scenario scenario = createScenario(3, 3, 3);
+    scenario.runForMillis(20_000);
+
+    scenario.getDisk(3).setStalled(true);
+
+    scenario.simulator.waitUntil(
+        "broker 3 is fenced", Duration.ofMillis(13_500), () -> scenario.cluster.isFenced(3));
+    scenario.waitForIsr(1, 2);
+    scenario.getDisk(3).setStalled(false);
+    scenario.waitForIsr(1, 2, 3);
+  }
+
+  /** The writes give each broker's probes another phase. */
+  @Test
+  void fencesNoIdleBrokerWhileAllDisksHang() {
+    Scenario scenario = createScenario(3, 6, 3);
+    for (int brokerId = 1; brokerId <= 6; brokerId++) {
+      scenario.cluster.createPartition("topic-" + brokerId, List.of(brokerId));
+      scenario.runForMillis(950);
+    }
+    scenario.runForMillis(20_000);
+
+    scenario.cluster.getBrokers().forEach(node -> node.getMachine().getDisk().setStalled(true));
+    scenario.runForMillis(30_000);
+
+    assertThat(scenario.getEventCount("controller.broker_fenced")).isZero();
   }
 
   /** Brokers 1 and 2 would be a majority of the witnesses that remain during the stall. */
