@@ -99,6 +99,9 @@ public final class FeatureLevels {
   /** The lowest level at which a broker's watchdog reports that it is paused and still runnable. */
   public static final int PAUSE_REPORTS = 9;
 
+  /** The lowest level at which a standby tells the leader how much of the log it has applied. */
+  public static final int REPORTS_APPLIED_OFFSET = 9;
+
   /** The lowest level at which a replication frame states its sender's shortage of CPU time. */
   public static final int REPORTS_CPU_PRESSURE = 7;
 

@@ -1,5 +1,6 @@
 package io.quorumlog.raft;
 
+import io.quorumlog.common.FeatureLevels;
 import static io.quorumlog.raft.SimulatedQuorum.getMachines;
 import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -229,6 +230,19 @@ class ElectionTest {
   @Test
   void replacesWinnerWhoseApplicationHangs() {
     var quorum = startQuorum(14, 5, 0);
+    SimulatedNode leader = quorum.waitForLeader();
+    SimulatedNode firstCandidate = quorum.getFollowers(leader).getFirst();
+    firstCandidate.machine.stallEventLoop("application", Duration.ofHours(1));
+    leader.machine.losePower();
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(750));
+    assertThat(quorum.getEventCount("leader_resigned")).isEqualTo(1);
+  }
+
+  @Test
+  void replacesWinnerWhoseApplicationHangsWithoutReportsOfAppliedOffsets() {
+    var quorum = startQuorum(14, 5, 0);
+    quorum.voters.forEach(
+        node -> node.processRuntime.setFeatureLevel(FeatureLevels.REPORTS_APPLIED_OFFSET - 1));
     SimulatedNode leader = quorum.waitForLeader();
     SimulatedNode firstCandidate = quorum.getFollowers(leader).getFirst();
     firstCandidate.machine.stallEventLoop("application", Duration.ofHours(1));

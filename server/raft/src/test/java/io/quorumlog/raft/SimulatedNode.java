@@ -1,7 +1,7 @@
 package io.quorumlog.raft;
 
-import io.netty.buffer.Unpooled;
 import io.quorumlog.common.FeatureLevels;
+import io.netty.buffer.Unpooled;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.StoredLevels;
@@ -71,6 +71,7 @@ final class SimulatedNode {
     machine.start(
         process -> {
           processRuntime = process;
+          process.setFeatureLevel(FeatureLevels.LATEST);
           NodeRuntime runtime = new ObservedRuntime(process);
           loop = runtime.createEventLoop("application");
           NodeIdentity.Role role =
@@ -204,7 +205,7 @@ final class SimulatedNode {
 
     @Override
     public int getFeatureLevel() {
-      return FeatureLevels.LATEST;
+      return process.getFeatureLevel();
     }
 
     @Override

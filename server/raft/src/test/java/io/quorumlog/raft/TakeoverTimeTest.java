@@ -112,6 +112,77 @@ class TakeoverTimeTest {
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
   }
 
+  /** Each standby's application is in a long task, and has a backlog of a few bytes. */
+  @Test
+  void keepsWinnerWhileAllApplicationsAreEquallySlow() {
+    var quorum = SimulatedQuorum.startQuorum(1, 5, 3);
+    SimulatedNode leader = quorum.waitForLeader();
+    stallApplications(quorum.getFollowers(leader), 1500);
+
+    leader.machine.pause();
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(1550));
+    assertThat(quorum.getEventCount("leader_resigned")).isZero();
+  }
+
+  @Test
+  void handsOverDirectlyToOnlyVoterWhoseApplicationRuns() {
+    for (int runningIndex = 0; runningIndex < 4; runningIndex++) {
+      var quorum = SimulatedQuorum.startQuorum(1, 5, 3);
+      SimulatedNode leader = quorum.waitForLeader();
+      List<SimulatedNode> stalled = new ArrayList<>(quorum.getFollowers(leader));
+      stalled.remove(runningIndex);
+      stallApplications(stalled, 10_000);
+
+      leader.machine.pause();
+
+      assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(750));
+    }
+  }
+
+  /** No voter can serve before its application has loaded, and the election adds little. */
+  @Test
+  void servesAsSoonAsFirstRestartedVoterHasLoaded() {
+    var quorum = SimulatedQuorum.startQuorum(1, 5, 3);
+    SimulatedNode leader = quorum.waitForLeader();
+    quorum.commitEntries(5);
+    quorum.runForMillis(500);
+    List<SimulatedNode> followers = quorum.getFollowers(leader);
+    followers.forEach(SimulatedNode::restartProcess);
+    stallApplications(followers.subList(0, 3), 10_000);
+    stallApplications(followers.subList(3, 4), 1500);
+
+    leader.machine.pause();
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(1600));
+  }
+
+  @Test
+  void servesWithinOneSecondIfOnlyLoadingVoterHasLastEntry() {
+    var quorum = SimulatedQuorum.startQuorum(1, 3, 3);
+    SimulatedNode leader = quorum.waitForLeader();
+    SimulatedNode loading = quorum.getFollowers(leader).getFirst();
+    SimulatedNode lagging = quorum.getFollowers(leader).getLast();
+    quorum.commitEntries(5);
+    quorum.runForMillis(500);
+    loading.restartProcess();
+    stallApplications(List.of(loading), 10_000);
+    quorum.runForMillis(500);
+    quorum.simulator.getNetwork().block(leader.machine, lagging.machine);
+    leader.appendEntry(quorum.createPayload());
+    quorum.runForMillis(50);
+
+    leader.machine.losePower();
+
+    assertThat(quorum.measureCommit()).isLessThan(Duration.ofMillis(600));
+    assertThat(quorum.findLeader()).isSameAs(lagging);
+  }
+
+  private static void stallApplications(List<SimulatedNode> nodes, int durationMillis) {
+    nodes.forEach(
+        node -> node.machine.stallEventLoop("application", Duration.ofMillis(durationMillis)));
+  }
+
   /** Each thread waits up to 60 ms for a core, as was measured on a saturated machine. */
   @Test
   @ExpectedToFail(

@@ -1,5 +1,6 @@
 package io.quorumlog.raft.message;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.Since;
@@ -36,7 +37,7 @@ public sealed interface VoterMessage {
                 0,
                 false,
                 LogEntry.NO_EPOCH_ID),
-            new AppendResponse(0, 0, false, 0, DiskTrust.VERIFIED));
+            new AppendResponse(0, 0, false, 0, DiskTrust.VERIFIED, 0));
     for (VoterMessage message : messages) {
       Envelope.CODEC.decodeFromBytes(
           Envelope.CODEC.encodeToBytes(new Envelope(0, null, 0, message)));
@@ -127,9 +128,11 @@ public sealed interface VoterMessage {
    * @param sequence that of the last request received in {@code epoch}, or 0
    * @param offset if accepted, the end of the synced entries that match the leader's; otherwise the
    *     offset from which the leader should send
+   * @param appliedEndOffset the end of the entries that the sender's application has applied
    */
   @WireTag(8)
-  record AppendResponse(int epoch, long sequence, boolean isAccepted, long offset, DiskTrust trust)
+  record AppendResponse(int epoch, long sequence, boolean isAccepted, long offset, DiskTrust trust,
+      @Since(value = FeatureLevels.REPORTS_APPLIED_OFFSET, ignorable = true) long appliedEndOffset)
       implements VoterMessage {}
 
   /** The leader of {@code epoch} has resigned. */

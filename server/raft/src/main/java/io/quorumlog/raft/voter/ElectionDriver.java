@@ -55,6 +55,12 @@ final class ElectionDriver {
   private long lastLeaderMessageNanos;
   private long nextWarningNanos;
 
+  /** The last voter without a leader that has asked for a pre-vote with a shorter log. */
+  private int blockedCandidateId = Voter.NO_LEADER;
+
+  /** When the first such request arrived. */
+  private long firstBlockNanos;
+
   /**
    * Whether a write has succeeded since the start. A voter whose disk refuses writes halts on its
    * first one, and would otherwise interrupt the others' candidacies after each restart.
@@ -97,6 +103,19 @@ final class ElectionDriver {
     observedPosition = position;
   }
 
+  /**
+   * Returns a voter that is ready to lead but for entries of this one, whose application is still
+   * loading, or {@link Voter#NO_LEADER}. This voter then stands for election, only to pass those
+   * entries on and resign.
+   */
+  int getBlockedCandidateId() {
+    return isApplicationLoading.getAsBoolean()
+            && context.clock().getNanos() - firstBlockNanos
+                > context.timing().getResponseTimeoutNanos()
+        ? blockedCandidateId
+        : Voter.NO_LEADER;
+  }
+
   void handleTick() {
     handleEvent(new Tick());
     if (mayHaveForgottenOtherVoters()) {
@@ -116,6 +135,7 @@ final class ElectionDriver {
       context.timeouts().recordHeartbeat(lastLeaderMessageNanos);
     }
     lastLeaderMessageNanos = context.clock().getNanos();
+    blockedCandidateId = Voter.NO_LEADER;
     handleEvent(new LeaderContacted(leaderId, epoch));
   }
 
@@ -125,6 +145,9 @@ final class ElectionDriver {
   }
 
   void handleRequest(ElectionEvent event, Consumer<VoterMessage> responder) {
+    if (event instanceof ElectionEvent.PreVoteRequested requested) {
+      recordBlockedCandidate(requested);
+    }
     int previousEpoch = state.epoch();
     int previousLeaderId = getLeaderId();
     Election.Transition transition = Election.step(state, createView(), event);
@@ -139,7 +162,20 @@ final class ElectionDriver {
       if (state.role() instanceof Role.Follower follower) {
         LOG.info("Following leaderId={} in epoch={}", follower.voterId(), state.epoch());
       }
+      if (previousLeaderId == context.nodeId()) {
+        blockedCandidateId = Voter.NO_LEADER;
+      }
       onLeaderChange.run();
+    }
+  }
+
+  private void recordBlockedCandidate(ElectionEvent.PreVoteRequested event) {
+    if (getLeaderId() == Voter.NO_LEADER
+        && event.request().endPosition().compareTo(log.getEntries().getEndPosition()) < 0) {
+      if (blockedCandidateId == Voter.NO_LEADER) {
+        firstBlockNanos = context.clock().getNanos();
+      }
+      blockedCandidateId = event.senderId();
     }
   }
 
@@ -263,7 +299,7 @@ final class ElectionDriver {
     // A voter with entries but no cluster id has lost its state file.
     boolean mayCreateCluster =
         log.getEntries().getEndOffset() == 0 && genesisGuard.mayProposeGenesis();
-    return !isApplicationLoading.getAsBoolean()
+    return (!isApplicationLoading.getAsBoolean() || getBlockedCandidateId() != Voter.NO_LEADER)
         && context.getVoters().containsVoter(context.nodeId())
         && !mayHaveForgottenOtherVoters()
         && log.getState().epoch() == log.getSyncedState().epoch()

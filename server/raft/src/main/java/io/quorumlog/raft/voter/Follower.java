@@ -1,5 +1,6 @@
 package io.quorumlog.raft.voter;
 
+import java.util.function.LongSupplier;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.SnapshotAssembler;
@@ -18,6 +19,7 @@ final class Follower {
   private final VoterContext context;
   private final MetadataLog log;
   private final int epoch;
+  private final LongSupplier appliedEndOffset;
   private final SnapshotAssembler assembler = new SnapshotAssembler();
 
   private Consumer<VoterMessage> responder = _ -> {};
@@ -28,7 +30,8 @@ final class Follower {
 
   private long acknowledgedEndOffset;
 
-  Follower(VoterContext context) {
+  Follower(VoterContext context, LongSupplier appliedEndOffset) {
+    this.appliedEndOffset = appliedEndOffset;
     this.context = context;
     this.log = context.log();
     this.epoch = context.getEpoch();
@@ -91,6 +94,6 @@ final class Follower {
   private void sendResponse(boolean isAccepted, long offset) {
     responder.accept(
         new AppendResponse(
-            epoch, lastSequence, isAccepted, offset, context.verification().getTrust()));
+            epoch, lastSequence, isAccepted, offset, context.verification().getTrust(), appliedEndOffset.getAsLong()));
   }
 }

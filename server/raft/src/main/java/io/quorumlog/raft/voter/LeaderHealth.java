@@ -12,15 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when a leader resigns, because another voter might serve where it cannot. */
 final class LeaderHealth {
-  private static final long MAX_APPLY_NANOS_PER_BYTE = 5_000;
-
   private final VoterContext context;
   private final MetadataLog log;
   private final Followers followers;
   private final CommitTracker commits;
-
-  /** Since when the application has not taken the notice that this node leads, or 0. */
-  private long activationStartNanos;
 
   /** The time since which a majority of voters has responded. */
   private long majorityContactNanos;
@@ -34,21 +29,6 @@ final class LeaderHealth {
     this.followers = followers;
     this.commits = commits;
     majorityContactNanos = context.clock().getNanos();
-  }
-
-  /**
-   * Starts the activation timeout after the time that the entries from {@code appliedEndOffset} may
-   * take to apply. Every other voter has to apply them too.
-   */
-  void startActivation(long appliedEndOffset) {
-    long startOffset = Math.max(appliedEndOffset, log.getEntries().getStartOffset());
-    long unappliedBytes =
-        log.getEntries().getSizeBytes(startOffset, log.getEntries().getEndOffset());
-    activationStartNanos = context.clock().getNanos() + unappliedBytes * MAX_APPLY_NANOS_PER_BYTE;
-  }
-
-  void completeActivation() {
-    activationStartNanos = 0;
   }
 
   /** Called after each response of a follower. */
@@ -74,7 +54,6 @@ final class LeaderHealth {
   @Nullable String findReasonToResign() {
     VoterTiming timing = context.timing();
     long queryNanos = Math.max(commits.getWaitNanos(), commits.getWitnessQueryNanos());
-    long activationNanos = context.clock().getNanos() - activationStartNanos;
     if (followers.getVoters().isEmpty()) {
       return null;
     } else if (getMajoritySilenceNanos()
@@ -84,8 +63,6 @@ final class LeaderHealth {
         && queryNanos > timing.getConnectionTimeoutNanos()
         && !reachesQuorum(0)) {
       return formatReason("too few voters and witnesses have responded for", queryNanos);
-    } else if (activationStartNanos != 0 && activationNanos > timing.electionTimeoutNanos()) {
-      return formatReason("the application has not taken over within", activationNanos);
     } else if (isSlowestDisk()) {
       return formatReason("a write has been running for", log.getWriteAgeNanos());
     }

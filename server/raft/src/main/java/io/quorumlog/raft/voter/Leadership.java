@@ -1,5 +1,6 @@
 package io.quorumlog.raft.voter;
 
+import java.util.OptionalInt;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.raft.VoterChange;
 import io.quorumlog.raft.cluster.VoterSet;
@@ -38,6 +39,9 @@ final class Leadership {
    * election.
    */
   private long syncBeforeSendOffset;
+
+  /** Set from the first commit until the application has taken the notice that this node leads. */
+  private @Nullable Activation activation;
 
   private boolean isSendScheduled;
   private boolean hasEnded;
@@ -89,6 +93,20 @@ final class Leadership {
   /** Returns whether the epoch's first entry, and so every earlier one, has committed. */
   boolean isEstablished() {
     return log.getCommitOffset() > commits.getEpochStartOffset();
+  }
+
+  /** See {@link Activation#Activation}. */
+  void startActivation(long appliedEndOffset, int blockedCandidateId) {
+    activation = new Activation(context, followers, appliedEndOffset, blockedCandidateId);
+  }
+
+  void completeActivation() {
+    activation = null;
+  }
+
+  /** See {@link Activation#findSuccessor}. */
+  OptionalInt findFasterSuccessor() {
+    return activation == null ? OptionalInt.empty() : activation.findSuccessor();
   }
 
   /** Appends {@code payload}. It is sent while the leader's own sync runs. */

@@ -236,6 +236,12 @@ public final class QuorumMember {
     if (reason != null) {
       resign(context.getEpoch(), Voter.NO_LEADER, reason);
     }
+    if (leadership != null) {
+      leadership
+          .findFasterSuccessor()
+          .ifPresent(
+              voterId -> resign(context.getEpoch(), voterId, "the application has not taken over"));
+    }
     int successorId =
         leadership == null ? Voter.NO_LEADER : leadership.getHealth().findBetterConnectedVoter();
     if (successorId != Voter.NO_LEADER) {
@@ -298,8 +304,8 @@ public final class QuorumMember {
       hasReportedLeader = hasLeader;
       reportedLeaderEpoch = hasLeader ? epoch : NO_EPOCH;
       if (leadership != null && leaderId == context.nodeId()) {
-        LeaderHealth announced = leadership.getHealth();
-        announced.startActivation(publisher.getAppliedEndOffset());
+        Leadership announced = leadership;
+        announced.startActivation(publisher.getAppliedEndOffset(), election.getBlockedCandidateId());
         publisher.notifyApplication(() -> context.loop().execute(announced::completeActivation));
       }
       publisher.notifyApplication(() -> leaderListener.handleLeaderChange(epoch, leaderId));
@@ -317,7 +323,7 @@ public final class QuorumMember {
     UUID clusterId = request.clusterId();
     if (epoch < context.getEpoch() || clusterId == null) {
       responder.accept(
-          new AppendResponse(context.getEpoch(), 0, false, 0, context.verification().getTrust()));
+          new AppendResponse(context.getEpoch(), 0, false, 0, context.verification().getTrust(), 0));
       return;
     }
     if (request.voterSetVersion() < log.getCommittedVoterSetVersion()) {
@@ -327,7 +333,7 @@ public final class QuorumMember {
     log.setState(log.getState().withClusterId(clusterId));
     election.followLeader(request.senderId(), epoch);
     if (follower == null || follower.getEpoch() != epoch) {
-      follower = new Follower(context);
+      follower = new Follower(context, publisher::getAppliedEndOffset);
     }
     handler.accept(follower);
     election.followLeader(request.senderId(), epoch);

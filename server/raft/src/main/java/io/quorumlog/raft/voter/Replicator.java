@@ -37,6 +37,9 @@ final class Replicator {
   /** The follower has synced the leader's entries below this offset. */
   private long matchedEndOffset;
 
+  /** The end of the entries that the follower's application has applied, or 0 if unknown. */
+  private long appliedEndOffset;
+
   private @Nullable Snapshot transferredSnapshot;
   private int transferredByteCount;
 
@@ -80,6 +83,10 @@ final class Replicator {
    */
   long getRetainedOffset() {
     return transferredSnapshot == null ? nextOffset : transferredSnapshot.getEndOffset();
+  }
+
+  long getAppliedEndOffset() {
+    return appliedEndOffset;
   }
 
   long getAcknowledgedSequence() {
@@ -143,6 +150,7 @@ final class Replicator {
     lastResponseNanos = context.clock().getNanos();
     acknowledgedSequence = Math.max(acknowledgedSequence, response.sequence());
     reportedTrust = response.trust();
+    appliedEndOffset = response.appliedEndOffset();
     isVerified |= hasConfirmedVerification();
     long offset = Math.min(response.offset(), entries.getEndOffset());
     if (response.isAccepted()) {
