@@ -1,5 +1,7 @@
 package io.quorumlog.runtime;
 
+import io.quorumlog.common.wire.Since;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.EnumCodes;
 import io.quorumlog.common.wire.WireTag;
 
@@ -52,6 +54,7 @@ public enum Service {
    * that has opened it is late while a thread of the process is runnable.
    */
   @WireTag(16)
+  @Since(FeatureLevels.PAUSE_REPORTS)
   PAUSE_REPORT;
 
   /** Returns the number that selects this service in a handshake. */
