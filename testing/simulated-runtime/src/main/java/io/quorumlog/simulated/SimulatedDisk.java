@@ -53,6 +53,7 @@ public final class SimulatedDisk {
   private boolean hasReadOutage;
   private long busyNanos;
   private boolean isCopyOnWrite;
+  private int allocationUnitBytes = 1;
   private boolean isSpaceMeasurable = true;
   private long syncCount;
   private long readCount;
@@ -322,6 +323,11 @@ public final class SimulatedDisk {
     busyNanos += TimeUnit.MILLISECONDS.toNanos(durationMillis);
   }
 
+  /** From now on, a file grows within its last unit of this size without needing free space. */
+  public void setAllocationUnitBytes(int allocationUnitBytes) {
+    this.allocationUnitBytes = allocationUnitBytes;
+  }
+
   /** From now on, an overwrite needs as much free space as an append. */
   public void enableCopyOnWrite() {
     isCopyOnWrite = true;
@@ -338,7 +344,10 @@ public final class SimulatedDisk {
     return getUsableBytes();
   }
 
-  void requireWriteSpace(long growthBytes, long writtenBytes) throws IOException {
+  void requireWriteSpace(long fileSizeBytes, long endPosition, long writtenBytes)
+      throws IOException {
+    long growthBytes =
+        endPosition - Math.ceilDiv(fileSizeBytes, allocationUnitBytes) * allocationUnitBytes;
     requireSpace(isCopyOnWrite ? Math.max(growthBytes, writtenBytes) : growthBytes);
   }
 

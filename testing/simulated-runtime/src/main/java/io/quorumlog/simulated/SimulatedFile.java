@@ -57,7 +57,7 @@ final class SimulatedFile implements DiskFile {
     requireOpen();
     disk.beginOperation(Operation.WRITE, ownerAlive);
     disk.requireWriteSpace(
-        position + source.remaining() - contents.getSizeBytes(), source.remaining());
+        contents.getSizeBytes(), position + source.remaining(), source.remaining());
     disk.countTransfer(0, source.remaining());
     contents.write(position, source);
   }

@@ -30,7 +30,7 @@ public record QuorumState(
       new VersionedFile<>("quorum-state", 4, WireCodec.forType(QuorumState.class));
 
   static @Nullable QuorumState readFrom(Disk disk) throws IOException {
-    return FILE.read(disk);
+    return QuorumStateFile.readState(disk);
   }
 
   public QuorumState withClusterId(UUID newClusterId) {

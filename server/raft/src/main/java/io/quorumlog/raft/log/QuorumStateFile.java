@@ -1,5 +1,10 @@
 package io.quorumlog.raft.log;
 
+import io.quorumlog.common.wire.StoredLevels;
+import io.quorumlog.runtime.VersionedFile;
+import io.quorumlog.common.wire.MalformedMessageException;
+import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.Varints;
@@ -15,7 +20,46 @@ import java.util.zip.CRC32C;
  * overwrite it atomically. Methods block.
  */
 final class QuorumStateFile {
+  private static final int MAX_SIZE_BYTES = 512;
+
   private QuorumStateFile() {}
+
+  /** Like {@link VersionedFile#read}, but accepts the zeros that {@link #tryOverwrite} appends. */
+  static @Nullable QuorumState readState(Disk disk) throws IOException {
+    try {
+      return QuorumState.FILE.read(disk);
+    } catch (MalformedMessageException e) {
+      QuorumState state = e.getCause() == null ? findExtendedState(disk) : null;
+      if (state == null) {
+        throw e;
+      }
+      return state;
+    }
+  }
+
+  /** Returns null unless the file is an unpadded one, followed by zeros. */
+  private static @Nullable QuorumState findExtendedState(Disk disk) throws IOException {
+    ByteBuf stored;
+    try (DiskFile file = disk.openFile(QuorumState.FILE.name())) {
+      if (file.getSizeBytes() > MAX_SIZE_BYTES) {
+        return null;
+      }
+      stored = Unpooled.wrappedBuffer(file.readIntactPrefix((int) file.getSizeBytes()));
+    }
+    if (stored.readableBytes() < Integer.BYTES) {
+      return null;
+    }
+    QuorumState state;
+    try {
+      state = QuorumState.FILE.codec().decode(stored.duplicate().skipBytes(Integer.BYTES), StoredLevels.IMPLICIT_LEVEL);
+    } catch (MalformedMessageException _) {
+      return null;
+    }
+    ByteBuf expected =
+        QuorumState.FILE.encodeContents(state, StoredLevels.IMPLICIT_LEVEL, Unpooled.buffer());
+    expected.writeZero(Math.max(0, stored.readableBytes() - expected.readableBytes()));
+    return stored.equals(expected) ? state : null;
+  }
 
   /**
    * Replaces the file durably. With {@code allowsOverwrite}, that needs free space only on a
@@ -34,7 +78,7 @@ final class QuorumStateFile {
 
   /**
    * Makes the recovered {@code state} durable, which a killed process may have overwritten only in
-   * the page cache. If there is space, it also pads the file of an earlier release.
+   * the page cache. It also pads the file of an earlier release.
    */
   static void rewriteState(Disk disk, QuorumState state) throws IOException {
     try {
@@ -65,14 +109,21 @@ final class QuorumStateFile {
     return contents.writeInt((int) checksum.getValue());
   }
 
-  /** Returns false if the size would change, which is not atomic. */
+  /**
+   * Returns false if the file is absent or longer. A change of both size and contents is not atomic,
+   * so a shorter file first grows by zeros, for which its last block has space.
+   */
   private static boolean tryOverwrite(Disk disk, ByteBuf contents) throws IOException {
     if (!disk.containsFile(QuorumState.FILE.name())) {
       return false;
     }
     try (DiskFile file = disk.openFile(QuorumState.FILE.name())) {
-      if (file.getSizeBytes() != contents.readableBytes()) {
+      long missingBytes = contents.readableBytes() - file.getSizeBytes();
+      if (missingBytes < 0) {
         return false;
+      } else if (missingBytes > 0) {
+        file.write(file.getSizeBytes(), ByteBuffer.allocate((int) missingBytes));
+        file.sync();
       }
       file.write(0, contents.nioBuffer());
       file.sync();
