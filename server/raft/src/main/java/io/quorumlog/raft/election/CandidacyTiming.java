@@ -25,7 +25,7 @@ final class CandidacyTiming {
 
   /**
    * Returns whether a pre-vote that has had a quorum since {@code quorumNanos} proceeds to the
-   * vote. Without a verified majority, several disks may be old, which no quorum rule tolerates.
+   * vote. Without a majority of complete logs, several disks may be old, which no quorum rule tolerates.
    * The candidate then gives the nodes that could have a longer log time to refuse it or to win.
    */
   static boolean isVoteDue(NodeView view, VoteTally tally, long quorumNanos) {
@@ -33,7 +33,7 @@ final class CandidacyTiming {
     VoterTiming timing = view.timing();
     if (tally.isGenesis()
         || rule.voters().getSize() == 1
-        || rule.isVerifiedMajority(tally.grants().values())) {
+        || rule.isCompleteMajority(tally.grants().values())) {
       return true;
     }
     boolean hasWaitedForVoters =

@@ -253,6 +253,7 @@ public final class QuorumMember {
   }
 
   private void handleSync() {
+    context.verification().recordSyncedPosition();
     if (leadership != null) {
       leadership.advanceCommitOffset();
     } else if (follower != null && follower.getEpoch() == context.getEpoch()) {

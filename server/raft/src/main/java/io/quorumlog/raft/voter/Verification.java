@@ -1,5 +1,6 @@
 package io.quorumlog.raft.voter;
 
+import java.util.UUID;
 import io.quorumlog.raft.cluster.DiskTrust;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.runtime.NodeRuntime;
@@ -19,10 +20,12 @@ final class Verification {
 
   private final NodeRuntime runtime;
   private final MetadataLog log;
+  private final RestartProof restartProof;
   private boolean isVerified;
   private boolean isVerificationPending;
 
-  Verification(NodeRuntime runtime, MetadataLog log) {
+  Verification(NodeRuntime runtime, MetadataLog log, UUID directoryId) {
+    this.restartProof = new RestartProof(runtime, log, directoryId);
     this.runtime = runtime;
     this.log = log;
   }
@@ -42,7 +45,15 @@ final class Verification {
     if (isVerified) {
       return DiskTrust.VERIFIED;
     }
-    return log.getState().hasLostData() ? DiskTrust.LOST_DATA : DiskTrust.UNVERIFIED;
+    if (log.getState().hasLostData()) {
+      return DiskTrust.LOST_DATA;
+    }
+    return restartProof.isProven() ? DiskTrust.LOG_PROVEN : DiskTrust.UNVERIFIED;
+  }
+
+  /** See {@link RestartProof#recordSyncedPosition}. */
+  void recordSyncedPosition() {
+    restartProof.recordSyncedPosition(isVerified);
   }
 
   /** Takes effect once a record of lost data is durably cleared, so that no restart revives it. */
@@ -61,6 +72,7 @@ final class Verification {
 
   private void completeVerification() {
     isVerified = true;
+    recordSyncedPosition();
     runtime.countEvent("raft.voter_verified");
     LOG.info(
         "This voter is verified in epoch={} at syncedEndOffset={}",

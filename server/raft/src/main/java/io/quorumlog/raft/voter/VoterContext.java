@@ -84,7 +84,7 @@ record VoterContext(
         clock,
         log,
         transport,
-        new Verification(runtime, log),
+        new Verification(runtime, log, identity.directoryId()),
         new ElectionTimeouts(clock, timing));
   }
 
