@@ -82,7 +82,6 @@ These could be narrowed or removed. They are costs that were not paid.
 | The high watermark of a Fetch response can be stale | A round trip for each response, as ListOffsets has. |
 | A decision thread that computes without end is noticed after 3 s | A shorter timeout, at the risk of taking a busy controller for a hung one. |
 | Two controllers are not promised to survive a rollback | Checks of that case. Two controllers exist only during a change, and survive no crash either. |
-| The loss of all controller disks loses the last 200 ms of metadata | A sync on brokers before every acknowledgement. Each election, fencing and ISR change would wait for busy data disks, and none could commit without brokers. Not built. |
 | The HTTP endpoints have no authentication, a changed password leaves connections open, and rates of requests and connections are not limited | Those features. [security.md](../docs/security.md) states each. |
 | An overdue log waits for the compaction of overdue logs of similar size | A job, and its memory, for each log. |
 | An index page that fails with EIO fails every log whose search reads it, and a segment of level 4 or earlier lacks the marks that isolate a damaged entry | A second copy of each index, and a rewrite of all segments at the upgrade. |
@@ -90,7 +89,6 @@ These could be narrowed or removed. They are costs that were not paid.
 | `safe-to-stop` takes an unfenced witness as reachable from every controller | A report of each standby's connections. |
 | A failed LeaveGroup is repeated only by the same coordinator, when a new classic member joins | Storing it, which is what has failed. |
 | Skipped WAL data is [restored](bugs/retained-wal-never-read-back.md) only by a restart, before any `recover` or later WAL loss | A replay into running logs. |
-| A witness's hung disk is noticed only 2 s after the next metadata entry | Writes in an idle cluster. |
 | `rebalance` and `decommission` stop at the first move that exceeds a heap | The heap sizes in the admin API. |
 | A broker that starts on a full disk, and crashes while it is still full, counts as having lost power | Space that is reserved for `incarnations`. |
 | If only one of 400 active brokers reaches a fenced ISR, and is not its peer, its notice takes up to 140 s (computed) | More connection attempts to each fenced broker. |

@@ -18,8 +18,8 @@ It now applies only if all its witnesses are live.
 **Test.** `BareMajorityTest.electsControllerWhileDisksOfHalfOfBrokersAreFull`, `electsControllerWhileDisksOfMostBrokersAreFull`,
 `keepsVoteOfFullDiskAcrossPowerLoss` and `replacesStoppedWitnessByNearlyFullBrokerOfItsRack`.
 
-**Still open.** A witness whose disk has had no free byte since its upgrade keeps the unpadded file of the earlier release, and cannot vote, as in that release.
-A vote can lengthen that file, which is not atomic. A bare majority then needs free space or one more controller.
-`BareMajorityTest.electsWithBareMajorityBesideUnpaddedStatesOnFullDisks` is expected to fail.
-A model-run test of the upgrade showed it on real processes, where `safe-to-stop` also counted those witnesses. Growing the file in place was rejected:
-a power loss between its data and its size would leave a checksum mismatch, which counts as a damaged disk.
+**Unpadded files.** A witness whose disk had had no free byte since its upgrade kept the shorter file of level 4, and could not vote. A model-run test of the upgrade showed that on real processes.
+Growing the file with its new contents is not atomic. It now grows by zeros, for which its last block has space, and is overwritten after a sync. The reader accepts those zeros.
+Release 0.8.0 does not, so a power loss between the two syncs, followed by a rollback, counts as a damaged disk. Padding in `convert` was rejected, because a cluster that was upgraded release by release never runs it.
+
+`BareMajorityTest.electsWithBareMajorityBesideUnpaddedStatesOnFullDisks` and `QuorumStateFileTest` show it. The first now allocates disk space in sectors, as file systems do, instead of bytes.

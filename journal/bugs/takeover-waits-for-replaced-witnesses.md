@@ -8,9 +8,13 @@
 
 **Fix.** An intact majority of the newest set also ends that wait. The quorum rule is unchanged.
 
-Still open: restarted controllers wait 2 s while most of the newest witnesses are down. They cannot tell that from a rollback of all their disks while
-the witnesses reconnect, which takes up to 1.6 s.
+Restarted controllers still waited 2 s while most of the newest witnesses were down. They could not tell that from a rollback of all their disks while the witnesses reconnect, which takes up to 1.6 s.
+At level 9, `RestartProof` keeps each voter's synced position in shared memory, and a majority whose logs have those positions does not wait. The proof covers no vote, so it counts in no quorum.
+A start without a proof clears the entry, or the second start on an old image would pass.
 
-**Cost.** If more disks are rolled back than the quorum tolerates, a longer log that only former witnesses hold can be missed.
+Still open: a reboot clears that memory, so the wait remains after one.
 
-**Test.** `WitnessTest.electsRestartedVotersPromptlyWhileUncommittedEntryReplacesFailedWitnesses`. The open case is marked as expected to fail beside it.
+**Cost.** If more disks are rolled back than the quorum tolerates, a longer log that only former witnesses hold can be missed. Each controller leaves one page in `/dev/shm`.
+
+**Test.** `WitnessTest.electsRestartedVotersPromptlyWhileUncommittedEntryReplacesFailedWitnesses`, `electsRestartedVotersPromptlyWhileMostWitnessesAreDown` and `waitsForWitnessesIfAllVotersAreRolledBackWithoutReboot`.
+The open case is marked as expected to fail beside them.

@@ -6,11 +6,11 @@
 
 **Cause.** A broker reports the stall of a WAL sync, and is then fenced and replaced. One without writes syncs no WAL.
 
-**Fix.** Heartbeats report a write of the metadata log that has exceeded `broker.stall.timeout.ms`. `WitnessMaintenance` treats such a broker as stopped until the write ends. It is not fenced.
+**Fix.** Heartbeats report a write of the metadata log that has exceeded `broker.stall.timeout.ms`. `WitnessMaintenance` treats such a broker as stopped until the write ends.
 
-**Cost.** One metadata entry at the start and at the end of such a stall. The hang shows only once there is a metadata entry to write, so it stays unnoticed in a cluster without any writes or changes.
+That left the broker in its ISRs, and noticed nothing in a cluster without changes. So a broker without WAL syncs now overwrites and syncs its `entries.synced` every 5 s, and reports a stall once a metadata write has taken 8 s without any WAL sync.
+The timeout of 2 s was rejected for it: a metadata write can need several syncs, and brokers that share a hung device must all show a delay before the first reports a stall, or they would be fenced in turn.
 
-**Open.** The broker stays in its ISRs, although `safe-to-stop` [does not count it](../stop-check.md). Fencing it was not attempted, because slow metadata writes on shared disks could then fence many brokers.
-`BareMajorityTest.fencesIdleBrokerWhoseDiskHangs` is expected to fail.
+**Cost.** One sync every 5 s on an idle broker, whose disk therefore never spins down. The fencing takes 8 to 13 s, unless a write arrives.
 
-**Test.** `BareMajorityTest.replacesIdleWitnessesWhoseDisksHang` and `restoresWitnessesWhoseDisksRecover`.
+**Test.** In `BareMajorityTest`: `replacesIdleWitnessesWhoseDisksHang`, `restoresWitnessesWhoseDisksRecover`, `fencesIdleBrokerWhoseDiskHangs`, `fencesBrokerWhoseDiskHangsInIdleClusterUntilItRecovers` and `fencesNoIdleBrokerWhileAllDisksHang`.

@@ -17,7 +17,7 @@ public final class SessionSettings {
           "broker.stall.timeout.ms",
           2000,
           1,
-          "A broker reports a stall of its event loop or WAL sync after this long, or up to four times as long after recent delays.");
+          "A broker reports a stall of its event loop or WAL sync after this long, or up to four times as long after recent delays or without writes.");
   public static final Setting<Duration> RESPONSE_TIMEOUT =
       Setting.ofMillis(
           "controller.response.timeout.ms",

@@ -17,7 +17,7 @@ public final class ControllerSettings {
           "broker.session.timeout.max.ms",
           3000,
           20,
-          "The longest session timeout. It applies to a broker that has just registered, or that only its peers reach.");
+          "The longest session timeout. It applies to a broker that has just registered, that only its peers reach, or that is paused but runnable.");
   public static final Setting<Duration> SLOW_LATENCY =
       Setting.ofMillis(
           "broker.slow.latency.ms",

@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.scenarios;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.metadata.PartitionState;
@@ -112,6 +113,17 @@ class FalseFencingTest {
     scenario.runForMillis(4000);
     scenario.getMachine(1).pauseRunnable();
     scenario.runForMillis(pauseMillis);
+    scenario.getMachine(1).resume();
+    scenario.runForMillis(1000);
+
+    assertNobodyWasFenced();
+  }
+
+  @Test
+  @ExpectedToFail("the watchdog is paused too, so this is indistinguishable from a power loss")
+  void fencesNobodyForFirstLongPauseOfWholeMachine() {
+    scenario.getMachine(1).pause();
+    scenario.runForMillis(989);
     scenario.getMachine(1).resume();
     scenario.runForMillis(1000);
 

@@ -1,0 +1,18 @@
+# The loss of all controller disks lost the last 200 ms of acknowledged metadata
+
+**Found by** a model's review of the guarantees.
+
+**Symptom.** A topic was created, all nodes stopped at once, and the controllers' disks were lost. `recover-metadata` did not restore the topic.
+
+**Cause.** Brokers apply entries at once, and write them up to 200 ms later.
+
+**Fix.** The broker that answers an administrative request syncs its metadata log first. `recover-metadata` reads every broker's log, so one copy suffices.
+If its disk is full or hangs, it answers after 500 ms, by when the other brokers have written theirs. Otherwise one bad disk would block the deletion that frees it.
+
+A sync on the witnesses before each commit was rejected. Fencings and ISR changes would wait for busy data disks, and nothing could commit while most witnesses are down. No client is told of those entries, and `recover-metadata` reconciles their loss with the replicas' logs.
+
+**Cost.** One sync on one broker for each change. COST_PLACEHOLDER
+
+**Test.** `AcknowledgedMetadataTest`.
+
+**Still open.** The change is lost if that broker's disk is lost too, or if every broker's sync takes over 300 ms and its own over 500.
