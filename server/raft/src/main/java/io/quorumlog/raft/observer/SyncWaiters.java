@@ -13,16 +13,16 @@ final class SyncWaiters {
    */
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private record Waiter(long endOffset, long deadlineNanos, Runnable callback) {}
+  private record Waiter(long endOffset, Runnable callback) {}
 
   private final EventLoop loop;
   private final MetadataLog log;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
-  /** The end of the log at the latest wait, and when the first wait for that end times out. */
-  private long lastEndOffset;
+  /** The highest end offsets whose timeout has started, and has expired. */
+  private long awaitedEndOffset;
 
-  private long lastDeadlineNanos;
+  private long timedOutEndOffset;
 
   SyncWaiters(EventLoop loop, MetadataLog log) {
     this.loop = loop;
@@ -32,20 +32,23 @@ final class SyncWaiters {
   /** Runs {@code callback} once the present entries are synced, or after the timeout. */
   void addWaiter(Runnable callback) {
     long endOffset = log.getEntries().getEndOffset();
-    if (endOffset > lastEndOffset && endOffset > log.getSyncedEndOffset()) {
-      lastEndOffset = endOffset;
-      lastDeadlineNanos = loop.getNanos() + TIMEOUT_NANOS;
-      loop.schedule(TIMEOUT_NANOS, this::releaseWaiters);
+    if (endOffset > Math.max(awaitedEndOffset, log.getSyncedEndOffset())) {
+      awaitedEndOffset = endOffset;
+      loop.schedule(
+          TIMEOUT_NANOS,
+          () -> {
+            timedOutEndOffset = endOffset;
+            releaseWaiters();
+          });
       log.requestWrite();
     }
-    waiters.add(new Waiter(endOffset, lastDeadlineNanos, callback));
+    waiters.add(new Waiter(endOffset, callback));
     releaseWaiters();
   }
 
   void releaseWaiters() {
-    while (!waiters.isEmpty()
-        && (waiters.element().endOffset() <= log.getSyncedEndOffset()
-            || waiters.element().deadlineNanos() <= loop.getNanos())) {
+    long releasedEndOffset = Math.max(timedOutEndOffset, log.getSyncedEndOffset());
+    while (!waiters.isEmpty() && waiters.element().endOffset() <= releasedEndOffset) {
       waiters.remove().callback().run();
     }
   }
