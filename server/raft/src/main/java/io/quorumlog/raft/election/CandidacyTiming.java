@@ -25,7 +25,7 @@ final class CandidacyTiming {
 
   /**
    * Returns whether a pre-vote that has had a quorum since {@code quorumNanos} proceeds to the
-   * vote. Without a majority of complete logs, several disks may be old, which no quorum rule tolerates.
+   * vote. Without a verified majority, several disks may be old, which no quorum rule tolerates.
    * The candidate then gives the nodes that could have a longer log time to refuse it or to win.
    */
   static boolean isVoteDue(NodeView view, VoteTally tally, long quorumNanos) {
@@ -33,7 +33,7 @@ final class CandidacyTiming {
     VoterTiming timing = view.timing();
     if (tally.isGenesis()
         || rule.voters().getSize() == 1
-        || rule.isCompleteMajority(tally.grants().values())) {
+        || rule.isVerifiedMajority(tally.grants().values())) {
       return true;
     }
     boolean hasWaitedForVoters =
@@ -46,7 +46,17 @@ final class CandidacyTiming {
     boolean hasWaitedForObservers =
         (!rule.collectWitnessIds().isEmpty() && tally.haveWitnessesResponded(rule))
             || tally.hasIntactMajorityResponded(rule.witnessSets().getLast())
-            || view.nowNanos() >= timing.witnessConnectWaitNanos();
+            || view.nowNanos() >= getObserverWaitNanos(view, tally);
     return (tally.isUnanimous(rule) || hasWaitedForVoters) && hasWaitedForObservers;
+  }
+
+  /**
+   * No observer is ahead of a majority of complete logs. The short wait still lets the brokers
+   * reconnect before the first decisions.
+   */
+  private static long getObserverWaitNanos(NodeView view, VoteTally tally) {
+    return view.rule().isCompleteMajority(tally.grants().values())
+        ? view.timing().recoveryWaitNanos()
+        : view.timing().witnessConnectWaitNanos();
   }
 }
