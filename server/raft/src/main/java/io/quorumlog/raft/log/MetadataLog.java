@@ -1,5 +1,6 @@
 package io.quorumlog.raft.log;
 
+import java.util.Objects;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.raft.cluster.ActiveClock;
@@ -270,14 +271,20 @@ public final class MetadataLog {
   }
 
   /**
-   * Stores the commit offset soon, so that after a restart an election needs no witnesses that a
-   * committed entry has replaced.
+   * Stores the commit offset soon, or at once if the voter set has changed, so that after a restart
+   * an election needs no witnesses that a committed entry has replaced.
    */
   public void persistCommitOffsetLazily() {
     if (commitOffset > markedCommitOffset) {
+      boolean hasNewVoters =
+          !Objects.equals(findVoters(markedCommitOffset), findVoters(commitOffset));
       markedCommitOffset = commitOffset;
-      isMarkerOutdated = true;
-      requestLazyWrite();
+      if (hasNewVoters) {
+        syncMarker();
+      } else {
+        isMarkerOutdated = true;
+        requestLazyWrite();
+      }
     }
   }
 
