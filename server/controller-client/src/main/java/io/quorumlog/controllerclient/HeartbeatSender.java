@@ -1,7 +1,7 @@
 package io.quorumlog.controllerclient;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.message.ControllerStatus;
 import io.quorumlog.controllerclient.message.LivenessMessage;
@@ -215,7 +215,7 @@ final class HeartbeatSender {
         Math.max(missedSampleCount * sampleTimeoutNanos, latestSample.syncStallNanos()),
         pauseNanos,
         missedSampleCount > 0 && mainLoop.isRunnable());
-    stalls.recordIdleStall(latestSample.idleStallNanos());
+    stalls.recordIdleStall(nowNanos, latestSample.idleStallNanos());
     if (!wasStalled && stalls.isStalled(nowNanos)) {
       LOG.warn(
           "Reporting a stall: the main event loop is {} ms late, a WAL sync has taken {} ms, and a metadata write {} ms",

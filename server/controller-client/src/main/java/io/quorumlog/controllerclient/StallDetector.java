@@ -19,6 +19,8 @@ final class StallDetector {
   /** See {@link #recordIdleStall}. */
   private long idleStallNanos;
 
+  private final AdaptiveTimeout endedIdleStalls = new AdaptiveTimeout();
+
   StallDetector(long minTimeoutNanos) {
     this.minTimeoutNanos = minTimeoutNanos;
   }
@@ -42,22 +44,29 @@ final class StallDetector {
   }
 
   /**
-   * Records for how long the disk has completed no write while no WAL sync waits for it. That
-   * delays no client, and a metadata write can need several syncs. So it is a delay only from the
-   * minimum timeout, and a stall from the maximum.
+   * Records for how long a metadata write has been running while no WAL sync has completed. That
+   * delays no client, and can need several syncs. So it is a delay only from the minimum timeout,
+   * and its own timeout starts at the maximum and grows with the earlier writes.
    */
-  void recordIdleStall(long stallNanos) {
-    idleStallNanos = stallNanos < minTimeoutNanos ? 0 : stallNanos;
+  void recordIdleStall(long nowNanos, long stallNanos) {
+    if (stallNanos < idleStallNanos) {
+      endedIdleStalls.recordPause(nowNanos, idleStallNanos);
+    }
+    idleStallNanos = stallNanos;
   }
 
   boolean isStalled(long nowNanos) {
     long maxTimeoutNanos = DelayHistory.TIMEOUT_PER_DELAY * minTimeoutNanos;
     long timeoutNanos = endedDelays.getTimeoutNanos(nowNanos, minTimeoutNanos, maxTimeoutNanos);
-    return currentDelayNanos >= Math.min(runnableDelayNanos + timeoutNanos, maxTimeoutNanos) || idleStallNanos >= maxTimeoutNanos;
+    return currentDelayNanos >= Math.min(runnableDelayNanos + timeoutNanos, maxTimeoutNanos)
+        || idleStallNanos
+            >= endedIdleStalls.getTimeoutNanos(nowNanos, maxTimeoutNanos, Long.MAX_VALUE);
   }
 
   /** Returns the longest recent delay, including the current one. */
   long getWorkDelayNanos(long nowNanos) {
-    return Math.max(Math.max(currentDelayNanos, idleStallNanos), endedDelays.getMaxDelayNanos(nowNanos));
+    long idleDelayNanos = idleStallNanos < minTimeoutNanos ? 0 : idleStallNanos;
+    return Math.max(
+        Math.max(currentDelayNanos, idleDelayNanos), endedDelays.getMaxDelayNanos(nowNanos));
   }
 }

@@ -1,6 +1,5 @@
 package io.quorumlog.controller;
 
-import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
@@ -13,6 +12,7 @@ import io.quorumlog.controllerclient.message.Observation;
 import io.quorumlog.controllerclient.message.PeerObservation;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
+import io.quorumlog.metadata.ListenerStage;
 import io.quorumlog.metadata.MetadataLoader;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.PartitionState;

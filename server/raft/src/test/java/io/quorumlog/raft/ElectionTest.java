@@ -1,10 +1,10 @@
 package io.quorumlog.raft;
 
-import io.quorumlog.common.FeatureLevels;
 import static io.quorumlog.raft.SimulatedQuorum.getMachines;
 import static io.quorumlog.raft.SimulatedQuorum.startQuorum;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulated.SimulatedNetwork;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.quorumlog.raft;
 
-import io.quorumlog.common.FeatureLevels;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.StoredLevels;

@@ -1,8 +1,8 @@
 package io.quorumlog.runtime;
 
-import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.EnumCodes;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 
 /**

@@ -1,8 +1,8 @@
 package io.quorumlog.simulated;
 
-import io.quorumlog.runtime.Service;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.runtime.MemoryBudget;
+import io.quorumlog.runtime.Service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

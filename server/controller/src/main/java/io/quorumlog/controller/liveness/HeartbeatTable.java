@@ -111,8 +111,8 @@ final class HeartbeatTable {
   }
 
   /**
-   * Records the end of a connection for pause reports. While heartbeats are on time, that is a crash
-   * or a reset by the network, and no report.
+   * Records the end of a connection for pause reports. While heartbeats are on time, that is a
+   * crash or a reset by the network, and no report.
    */
   void recordPauseReport(UUID incarnationId) {
     Entry entry = entries.get(incarnationId);

@@ -1,6 +1,5 @@
 package io.quorumlog.controller.liveness;
 
-import java.util.HashSet;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.controllerclient.message.LivenessMessage;
@@ -13,6 +12,7 @@ import io.quorumlog.runtime.Network;
 import io.quorumlog.runtime.PauseAwareClock;
 import io.quorumlog.runtime.Service;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -132,8 +132,8 @@ final class StandbyLink implements ConnectionHandler {
   /**
    * Returns {@code next} without the processes that are no longer suspected.
    *
-   * <p>A standby reports a closed connection as {@link Status#UNCONNECTED} after a short time, because
-   * it cannot tell an old close from one that belongs to the suspicion. A close that it has
+   * <p>A standby reports a closed connection as {@link Status#UNCONNECTED} after a short time,
+   * because it cannot tell an old close from one that belongs to the suspicion. A close that it has
    * reported during the suspicion stays evidence, so that a late peer or echo does not undo a
    * decision.
    */

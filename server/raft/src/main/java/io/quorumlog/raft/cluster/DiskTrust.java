@@ -1,7 +1,7 @@
 package io.quorumlog.raft.cluster;
 
-import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.FeatureLevels;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 
 /** What is known about whether a voter still has the votes and entries that it acknowledged. */

@@ -1,6 +1,5 @@
 package io.quorumlog.raft.log;
 
-import java.util.Objects;
 import io.quorumlog.common.InvariantViolationException;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.raft.cluster.ActiveClock;
@@ -14,6 +13,7 @@ import io.quorumlog.runtime.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

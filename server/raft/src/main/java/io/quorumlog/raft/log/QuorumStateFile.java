@@ -1,19 +1,19 @@
 package io.quorumlog.raft.log;
 
-import io.quorumlog.common.wire.StoredLevels;
-import io.quorumlog.runtime.VersionedFile;
-import io.quorumlog.common.wire.MalformedMessageException;
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.quorumlog.common.wire.MalformedMessageException;
+import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.runtime.DiskFullException;
+import io.quorumlog.runtime.VersionedFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.UUID;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes {@link QuorumState#FILE} with a constant size within one sector, so that a full disk can
@@ -51,7 +51,10 @@ final class QuorumStateFile {
     }
     QuorumState state;
     try {
-      state = QuorumState.FILE.codec().decode(stored.duplicate().skipBytes(Integer.BYTES), StoredLevels.IMPLICIT_LEVEL);
+      state =
+          QuorumState.FILE
+              .codec()
+              .decode(stored.duplicate().skipBytes(Integer.BYTES), StoredLevels.IMPLICIT_LEVEL);
     } catch (MalformedMessageException _) {
       return null;
     }
@@ -110,8 +113,8 @@ final class QuorumStateFile {
   }
 
   /**
-   * Returns false if the file is absent or longer. A change of both size and contents is not atomic,
-   * so a shorter file first grows by zeros, for which its last block has space.
+   * Returns false if the file is absent or longer. A change of both size and contents is not
+   * atomic, so a shorter file first grows by zeros, for which its last block has space.
    */
   private static boolean tryOverwrite(Disk disk, ByteBuf contents) throws IOException {
     if (!disk.containsFile(QuorumState.FILE.name())) {

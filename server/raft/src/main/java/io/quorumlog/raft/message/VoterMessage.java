@@ -1,7 +1,7 @@
 package io.quorumlog.raft.message;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
@@ -131,7 +131,12 @@ public sealed interface VoterMessage {
    * @param appliedEndOffset the end of the entries that the sender's application has applied
    */
   @WireTag(8)
-  record AppendResponse(int epoch, long sequence, boolean isAccepted, long offset, DiskTrust trust,
+  record AppendResponse(
+      int epoch,
+      long sequence,
+      boolean isAccepted,
+      long offset,
+      DiskTrust trust,
       @Since(value = FeatureLevels.REPORTS_APPLIED_OFFSET, ignorable = true) long appliedEndOffset)
       implements VoterMessage {}
 

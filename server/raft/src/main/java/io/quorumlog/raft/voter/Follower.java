@@ -1,6 +1,5 @@
 package io.quorumlog.raft.voter;
 
-import java.util.function.LongSupplier;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.raft.log.Snapshot;
 import io.quorumlog.raft.log.SnapshotAssembler;
@@ -9,6 +8,7 @@ import io.quorumlog.raft.message.VoterMessage.AppendRequest;
 import io.quorumlog.raft.message.VoterMessage.AppendResponse;
 import io.quorumlog.raft.message.VoterMessage.SnapshotRequest;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,6 +94,11 @@ final class Follower {
   private void sendResponse(boolean isAccepted, long offset) {
     responder.accept(
         new AppendResponse(
-            epoch, lastSequence, isAccepted, offset, context.verification().getTrust(), appliedEndOffset.getAsLong()));
+            epoch,
+            lastSequence,
+            isAccepted,
+            offset,
+            context.verification().getTrust(),
+            appliedEndOffset.getAsLong()));
   }
 }

@@ -1,6 +1,5 @@
 package io.quorumlog.raft.voter;
 
-import java.util.OptionalInt;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.raft.VoterChange;
 import io.quorumlog.raft.cluster.VoterSet;
@@ -11,6 +10,7 @@ import io.quorumlog.raft.message.VoterMessage.AppendResponse;
 import io.quorumlog.raft.message.VoterMessage.EndEpoch;
 import io.quorumlog.raft.observer.FetchServer;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;

@@ -306,7 +306,8 @@ public final class QuorumMember {
       reportedLeaderEpoch = hasLeader ? epoch : NO_EPOCH;
       if (leadership != null && leaderId == context.nodeId()) {
         Leadership announced = leadership;
-        announced.startActivation(publisher.getAppliedEndOffset(), election.getBlockedCandidateId());
+        announced.startActivation(
+            publisher.getAppliedEndOffset(), election.getBlockedCandidateId());
         publisher.notifyApplication(() -> context.loop().execute(announced::completeActivation));
       }
       publisher.notifyApplication(() -> leaderListener.handleLeaderChange(epoch, leaderId));
@@ -324,7 +325,8 @@ public final class QuorumMember {
     UUID clusterId = request.clusterId();
     if (epoch < context.getEpoch() || clusterId == null) {
       responder.accept(
-          new AppendResponse(context.getEpoch(), 0, false, 0, context.verification().getTrust(), 0));
+          new AppendResponse(
+              context.getEpoch(), 0, false, 0, context.verification().getTrust(), 0));
       return;
     }
     if (request.voterSetVersion() < log.getCommittedVoterSetVersion()) {

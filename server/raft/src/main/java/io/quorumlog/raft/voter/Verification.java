@@ -1,9 +1,9 @@
 package io.quorumlog.raft.voter;
 
-import java.util.UUID;
 import io.quorumlog.raft.cluster.DiskTrust;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.runtime.NodeRuntime;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,25 +1,25 @@
 package io.quorumlog.raft.log;
 
-import io.quorumlog.simulated.ProcessKilledError;
-import io.quorumlog.simulated.UnsyncedSurvival;
-import io.quorumlog.simulated.SimulatedMachine;
-import io.quorumlog.simulated.Simulator;
-import io.quorumlog.runtime.DiskFile;
-import io.quorumlog.runtime.Disk;
-import io.quorumlog.common.wire.MalformedMessageException;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.wire.MalformedMessageException;
 import io.quorumlog.common.wire.StoredLevels;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.simulated.ProcessKilledError;
+import io.quorumlog.simulated.SimulatedMachine;
+import io.quorumlog.simulated.Simulator;
+import io.quorumlog.simulated.UnsyncedSurvival;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class QuorumStateFileTest {
   private static final QuorumState OLD_STATE =

@@ -97,7 +97,9 @@ final class WatchdogProcess {
   private void reportPauseIfRunnable(int progressCount) throws IOException {
     int descriptor = table.getPauseReportDescriptor();
     int entry = table.getEntry(descriptor);
-    if (entry > 0 && WatchdogTable.getKind(entry) == SocketKind.PAUSE_REPORT && ProcessThreads.hasRunnableThread(brokerPid)) {
+    if (entry > 0
+        && WatchdogTable.getKind(entry) == SocketKind.PAUSE_REPORT
+        && ProcessThreads.hasRunnableThread(brokerPid)) {
       resetSocket(descriptor, entry, progressCount);
     }
   }

@@ -32,10 +32,14 @@ class WatchdogTest {
             directory, endpoint, Transport.EPOLL, security, Throwable::printStackTrace)) {
       EventLoop mainLoop = runtime.createEventLoop("main");
       EventLoop heartbeatLoop = runtime.createEventLoop("heartbeat");
-      mainLoop.getNetwork().serve(Service.PAUSE_REPORT, connection -> {
-        connection.sendFrame(output -> output.writeByte(0));
-        return new Handler(() -> {}, serverClose);
-      });
+      mainLoop
+          .getNetwork()
+          .serve(
+              Service.PAUSE_REPORT,
+              connection -> {
+                connection.sendFrame(output -> output.writeByte(0));
+                return new Handler(() -> {}, serverClose);
+              });
       runtime.getWatchdog().startProcess(mainLoop, null);
       runtime.startLoops();
       Runnable spinUntilClose =
@@ -63,8 +67,8 @@ class WatchdogTest {
       implements ConnectionHandler {
     @Override
     public void handleFrame(ByteBuf frame) {
- onFrame.run();
-}
+      onFrame.run();
+    }
 
     @Override
     public void handleClose(CloseReason reason) {

@@ -59,7 +59,10 @@ class AcknowledgedMetadataTest {
   private Duration measureTopicCreation() {
     long startNanos = scenario.simulator.getNanos();
     var topic =
-        new CreatableTopic().setName("payments").setNumPartitions(1).setReplicationFactor((short) 3);
+        new CreatableTopic()
+            .setName("payments")
+            .setNumPartitions(1)
+            .setReplicationFactor((short) 3);
     var outcome =
         scenario.<String>callClient(
             callback -> new AdminRequests(scenario.client, BROKER_ID).createTopic(topic, callback));

@@ -315,8 +315,8 @@ class BareMajorityTest {
   }
 
   /** Earlier releases did not pad the varints of the file. */
-  private static Scenario restartWithUnpaddedStatesOnFullDisks(int controllerCount, int allocationUnitBytes)
-      throws IOException {
+  private static Scenario restartWithUnpaddedStatesOnFullDisks(
+      int controllerCount, int allocationUnitBytes) throws IOException {
     Scenario scenario = createScenario(3, 3, 3);
     scenario.produceValues("before");
     scenario.cluster.getNodes().forEach(node -> node.getMachine().crash());
