@@ -1,5 +1,6 @@
 package io.quorumlog.coordinator.state;
 
+import java.util.stream.Stream;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,11 +16,9 @@ public final class ExpiredIds {
   /** Limits the heap of one offsets partition's tombstones to about 100 KB. */
   private static final int MAX_TOMBSTONE_COUNT = 512;
 
-  /** In order of expiration. */
-  private final SequencedMap<UUID, Tombstone> tombstonesByIdHash = new LinkedHashMap<>();
-
-  /** The number of tombstones with {@link Tombstone#wasReused}. */
-  private int reusedCount;
+  // The tombstones without and with Tombstone.wasReused, by id hash and in order of expiration.
+  private final SequencedMap<UUID, Tombstone> singleUseTombstones = new LinkedHashMap<>();
+  private final SequencedMap<UUID, Tombstone> reusedTombstones = new LinkedHashMap<>();
 
   /**
    * Has the components of a {@link StoredTransaction} that identify its instance.
@@ -35,12 +34,14 @@ public final class ExpiredIds {
 
   /** Returns the tombstone of the id's last expiration, even if the id has a state again. */
   public @Nullable Tombstone findTombstone(String transactionalId) {
-    return tombstonesByIdHash.get(hashId(transactionalId));
+    UUID idHash = hashId(transactionalId);
+    Tombstone reused = reusedTombstones.get(idHash);
+    return reused != null ? reused : singleUseTombstones.get(idHash);
   }
 
   /** Returns whether a tombstone may have been removed to make room. */
   public boolean isFull() {
-    return tombstonesByIdHash.size() == MAX_TOMBSTONE_COUNT;
+    return getTombstoneCount() == MAX_TOMBSTONE_COUNT;
   }
 
   void addTransaction(StoredTransaction expired) {
@@ -54,25 +55,27 @@ public final class ExpiredIds {
   }
 
   void putTombstone(Tombstone tombstone) {
-    Tombstone replaced = tombstonesByIdHash.putLast(tombstone.idHash(), tombstone);
-    reusedCount += tombstone.wasReused() ? 1 : 0;
-    reusedCount -= replaced != null && replaced.wasReused() ? 1 : 0;
-    if (tombstonesByIdHash.size() > MAX_TOMBSTONE_COUNT) {
+    getTombstones(!tombstone.wasReused()).remove(tombstone.idHash());
+    getTombstones(tombstone.wasReused()).putLast(tombstone.idHash(), tombstone);
+    if (getTombstoneCount() > MAX_TOMBSTONE_COUNT) {
       // Each kind has half of the capacity for itself. So applications that use a new id for each
       // transaction do not displace idle producers, and a new tombstone is never removed.
-      boolean removesReused = reusedCount > MAX_TOMBSTONE_COUNT / 2;
-      tombstonesByIdHash.remove(
-          tombstonesByIdHash.values().stream()
-              .filter(other -> other.wasReused() == removesReused)
-              .findFirst()
-              .orElseThrow()
-              .idHash());
-      reusedCount -= removesReused ? 1 : 0;
+      getTombstones(reusedTombstones.size() > MAX_TOMBSTONE_COUNT / 2).pollFirstEntry();
     }
   }
 
+  /** Those of each kind are in order of expiration. */
   List<Tombstone> listTombstones() {
-    return List.copyOf(tombstonesByIdHash.values());
+    return Stream.concat(singleUseTombstones.values().stream(), reusedTombstones.values().stream())
+        .toList();
+  }
+
+  private SequencedMap<UUID, Tombstone> getTombstones(boolean wasReused) {
+    return wasReused ? reusedTombstones : singleUseTombstones;
+  }
+
+  private int getTombstoneCount() {
+    return singleUseTombstones.size() + reusedTombstones.size();
   }
 
   private static UUID hashId(String transactionalId) {
