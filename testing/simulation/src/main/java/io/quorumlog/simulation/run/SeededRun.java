@@ -122,7 +122,8 @@ final class SeededRun {
       tier.startFaults();
     }
     MetadataDurabilityMonitor.install(cluster);
-    SlowDiskOperator.scheduleCheck(cluster);
+    var diskOperator = new SlowDiskOperator(cluster);
+    diskOperator.start();
     workloads.start();
 
     FaultScheduler faults = new FaultScheduler(cluster, profile, plan);
@@ -136,6 +137,7 @@ final class SeededRun {
       monitor.start();
     }
     ControllerDataLoss dataLoss = new ControllerDataLoss(cluster, FAULT_PHASE_DURATION);
+    diskOperator.setPaused(true);
     faults.start();
     ReplicationFaults sequences = faults.createReplicationFaults(partitions);
     if (profile == FaultProfile.REPLICATION) {
@@ -145,7 +147,7 @@ final class SeededRun {
       }
     }
     if (profile == FaultProfile.PERSISTENT) {
-      checkAvailability(cluster, faults.createPersistentFaults(), widePartitions, workloads);
+      checkAvailability(cluster, faults.createPersistentFaults(), widePartitions, workloads, diskOperator);
     } else {
       simulator.runFor(
           FAULT_PHASE_DURATION.multipliedBy(profile == FaultProfile.REPLICATION ? 2 : 1));
@@ -159,6 +161,7 @@ final class SeededRun {
     simulator.runFor(FaultScheduler.MAX_FAULT_DURATION);
 
     LOG.info("The faults have ended");
+    diskOperator.setPaused(false);
     cluster.waitUntilConverged();
     takeoverMonitor.stop();
     if (profile == FaultProfile.CONTROLLERS) {
@@ -253,12 +256,15 @@ final class SeededRun {
       SimulatedCluster cluster,
       PersistentFaults faults,
       List<TopicPartition> partitions,
-      Workloads workloads) {
+      Workloads workloads,
+      SlowDiskOperator diskOperator) {
     var monitor = new AvailabilityMonitor(cluster, partitions);
     for (int round = 0; round < 2; round++) {
+      diskOperator.setPaused(true);
       faults.beginFaults();
       monitor.checkAvailability(PersistentFaults.INJECTION_PERIOD);
       faults.endFaults();
+      diskOperator.setPaused(false);
       // A cluster does not converge while reassignments keep starting.
       workloads.stopChanges();
       cluster.waitUntilConverged();
@@ -306,8 +312,7 @@ final class SeededRun {
             .setting("group.min.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)
             .setting("group.consumer.session.timeout.ms", GroupMember.SESSION_TIMEOUT_MILLIS)
             .setting("group.consumer.heartbeat.interval.ms", 250)
-            // The slowest disks of a run take several syncs of up to 30 ms for each write.
-            .setting("broker.slow.latency.ms", 120)
+            .setting("broker.slow.latency.ms", SlowDiskOperator.LATENCY_LIMIT.toMillis())
             .setting("offsets.commit.timeout.ms", drawValue(500, 5000))
             .setting("max.incremental.fetch.session.cache.slots", drawValue(1, 1000))
             .setting("max.incremental.fetch.session.cache.partitions", drawValue(2, 250_000))

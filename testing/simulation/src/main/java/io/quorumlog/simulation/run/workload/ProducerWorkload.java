@@ -1,5 +1,6 @@
 package io.quorumlog.simulation.run.workload;
 
+import io.quorumlog.simulation.replica.RefusedRetryCheck;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.KeyedValue;
 import io.quorumlog.simulation.check.Observation;
@@ -25,6 +26,7 @@ final class ProducerWorkload extends Workload {
   private static final int MAX_IN_FLIGHT_BATCHES = 3;
   private static final int RECORDS_PER_RETIRED_KEY = 10;
 
+  private final SimulatedCluster cluster;
   private final TopicPartition partition;
   private final boolean idempotent;
   private final boolean restampsRetries;
@@ -55,6 +57,7 @@ final class ProducerWorkload extends Workload {
       int keyCount,
       boolean mayRestampRetries) {
     super(name, cluster);
+    this.cluster = cluster;
     this.partition = partition;
     this.idempotent = idempotent;
     this.keyCount = keyCount;
@@ -114,7 +117,10 @@ final class ProducerWorkload extends Workload {
           batch,
           retried,
           outcome -> {
-            if (outcome.isSuccess() || !idempotent || (retried && isFinalRefusal(batch, outcome))) {
+            if (outcome.isSuccess() || !idempotent) {
+              unacknowledged.remove(batch);
+            } else if (retried && isFinalRefusal(batch, outcome)) {
+              RefusedRetryCheck.startCheck(cluster, target.brokerId(), batch);
               unacknowledged.remove(batch);
             }
             if (outcome.isSuccess()) {
