@@ -3,6 +3,7 @@ package io.quorumlog.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.controllerclient.IsrProposal.Outcome;
@@ -23,6 +24,8 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** ISR changes through the session of broker 1, which leads a partition on brokers 1, 2 and 3. */
 class IsrProposalTest {
@@ -89,14 +92,19 @@ class IsrProposalTest {
    * At a level without backlog reports, the broker reconnects after 30, 90 and 210 ms. Four copies
    * of all requests would exceed the limit on requests.
    */
-  @Test
-  void refusesNoRequestForCopiesOfProposalsThatWaitForSlowCommit() {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.REPORTS_BACKLOG - 1, FeatureLevels.LATEST})
+  void refusesNoRequestForCopiesOfProposalsThatWaitForSlowCommit(int featureLevel) {
     var slow =
         new ControlPlane(
             1,
             3,
             3,
-            Map.of("controller.response.timeout.ms", "30", "simulated.feature.level.max", "8"));
+            Map.of(
+                "controller.response.timeout.ms",
+                "30",
+                "simulated.feature.level.max",
+                Integer.toString(featureLevel)));
     slow.brokers.forEach(broker -> broker.expandsIsrs = false);
     IsrProposal shrink = slow.getBroker(1).createProposal(slow.createPartition(1, 2, 3), 1, 2);
     Duration syncLatency = Duration.ofMillis(300);
@@ -113,7 +121,9 @@ class IsrProposalTest {
     slow.waitUntil("all are answered", 5000, () -> results.stream().noneMatch(List::isEmpty));
 
     assertThat(slow.simulator.getEventCount("controller.request_refused")).isZero();
-    assertThat(slow.simulator.getEventCount("session.response_timed_out")).isGreaterThan(2);
+    if (featureLevel < FeatureLevels.REPORTS_BACKLOG) {
+      assertThat(slow.simulator.getEventCount("session.response_timed_out")).isGreaterThan(2);
+    }
     assertThat(slow.getPartition(shrink.partitionId()).isrMask()).isEqualTo(0b011);
   }
 

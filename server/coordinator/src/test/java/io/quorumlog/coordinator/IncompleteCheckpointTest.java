@@ -2,6 +2,7 @@ package io.quorumlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.GroupStore;
@@ -24,24 +25,37 @@ class IncompleteCheckpointTest {
   /** The start offset of {@link #storeDamagedLog}. */
   private static final int START_OFFSET = GROUP_COUNT + 1;
 
+  /** Without refusals. Each refusal may delay a trim by one backoff. */
+  private static final long MAX_TRIM_INTERVAL_NANOS = Timing.RETRY_BACKOFF_NANOS / 2;
+
+  private long trimDeadlineNanos;
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void keepsOffsetsAcrossRestartsWhileChunksAreRefused(int seed) {
     var fixture = new CoordinatorFixture(seed, Map.of("offsets.checkpoint.interval.bytes", "256"));
     var random = new SplittableRandom(seed);
     fixture.partition.refusalCondition =
-        record -> record instanceof CheckpointChunk && random.nextBoolean();
+        record -> {
+          boolean isRefused = record instanceof CheckpointChunk && random.nextBoolean();
+          trimDeadlineNanos += isRefused ? Timing.RETRY_BACKOFF_NANOS : 0;
+          return isRefused;
+        };
+    trimDeadlineNanos = fixture.simulator.getNanos() + MAX_TRIM_INTERVAL_NANOS;
     long verifiedStartOffset = 0;
     int trimCount = 0;
-    // One trim per 1,500 commits is required on average: those last only as long as the backoffs of
-    // ten refusals.
     for (int offset = 0; offset < 15_000; offset++) {
       assertThat(new GroupClient(fixture, "group-" + offset % 4).commitOffset(0, offset))
           .isEqualTo(Errors.NONE);
+      assertThat(fixture.simulator.getNanos())
+          .as("the time at offset=%d", offset)
+          .isLessThan(trimDeadlineNanos);
       if (fixture.partition.getStartOffset() > verifiedStartOffset) {
         verifiedStartOffset = fixture.partition.getStartOffset();
         trimCount++;
+        trimDeadlineNanos = 0;
         restartCoordinator(fixture);
+        trimDeadlineNanos += fixture.simulator.getNanos() + MAX_TRIM_INTERVAL_NANOS;
         for (int expected = offset - 3; expected <= offset; expected++) {
           assertThat(new GroupClient(fixture, "group-" + expected % 4).readOffset(0))
               .isEqualTo(expected);

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** Followers that are behind, behind the log start, or damaged. */
 class CatchUpTest {
+  private final long seed = Long.getLong("scenario.seed", 4);
+
   private TestCluster cluster = createCluster(1 << 20);
   private PartitionId partition = cluster.createPartition(1, 2, 3);
 
@@ -60,7 +62,7 @@ class CatchUpTest {
   void copiesPartitionWithFewestInSyncReplicasFirst() {
     TestCluster large =
         new TestCluster(
-            4, 4, Map.of("replica.chunk.bytes", "400", "replica.window.bytes", "16384"));
+            seed, 4, Map.of("replica.chunk.bytes", "400", "replica.window.bytes", "16384"));
     PartitionId wide = large.createPartition(1, 2, 3, 4);
     PartitionId narrow = large.createPartition(1, 2, 4);
     large.crashAndFence(4);
@@ -148,7 +150,7 @@ class CatchUpTest {
     long delayedBytes = measureCopiedBytes(slow, live, Duration.ofMillis(30), 500);
     long restoredBytes = measureCopiedBytes(slow, live, fastSync, 1100);
 
-    assertThat(delayedBytes).isPositive().isLessThan(restoredBytes / 3);
+    assertThat(delayedBytes).isPositive().isLessThan(restoredBytes / 4);
     assertThat(restoredBytes).isGreaterThan(initialBytes * 9 / 10);
   }
 
@@ -171,14 +173,23 @@ class CatchUpTest {
   }
 
   /** Starts a copy of 3 MB to broker 3, whose window and syncs allow about 600 kB/s. */
-  private static TestCluster createSlowCopy() {
+  private TestCluster createSlowCopy() {
     return createSlowCopy(3000);
   }
 
-  private static TestCluster createSlowCopy(int batchCount) {
+  /** One WAL file holds the copy. Otherwise rotations limit its rate more than the window does. */
+  private TestCluster createSlowCopy(int batchCount) {
     TestCluster slow =
         new TestCluster(
-            4, 3, Map.of("replica.chunk.bytes", "1000", "replica.window.bytes", "32768"));
+            seed,
+            3,
+            Map.of(
+                "replica.chunk.bytes",
+                "1000",
+                "replica.window.bytes",
+                "32768",
+                "log.wal.file.bytes",
+                "16777216"));
     PartitionId partitionId = slow.createPartition(1, 2, 3);
     slow.crashAndFence(3);
     for (int value = 0; value < batchCount; value++) {
@@ -216,7 +227,7 @@ class CatchUpTest {
 
   @Test
   void catchesUpWhenMoreThanOneChunkIsAppendedPerRoundTrip() {
-    TestCluster smallChunks = new TestCluster(4, 3, Map.of("replica.chunk.bytes", "100"));
+    TestCluster smallChunks = new TestCluster(seed, 3, Map.of("replica.chunk.bytes", "100"));
     PartitionId partitionId = smallChunks.createPartition(1, 2, 3);
     smallChunks.crashAndFence(3);
     for (int value = 0; value < 5_000; value++) {
@@ -233,7 +244,7 @@ class CatchUpTest {
   void keepsWindowSmallWhileOnlyOneOfManyBacklogsIsOutpaced() {
     TestCluster smallWindow =
         new TestCluster(
-            4, 3, Map.of("replica.chunk.bytes", "100", "replica.window.bytes", "16384"));
+            seed, 3, Map.of("replica.chunk.bytes", "100", "replica.window.bytes", "16384"));
     List<PartitionId> partitions =
         smallWindow.createTopic(Collections.nCopies(100, new int[] {1, 2, 3}));
     smallWindow.crashAndFence(3);
@@ -256,7 +267,8 @@ class CatchUpTest {
   @Test
   void catchesUpAlthoughDeletionsOvertakeTheFollower() {
     TestCluster smallWindow =
-        new TestCluster(4, 3, Map.of("replica.chunk.bytes", "100", "replica.window.bytes", "8192"));
+        new TestCluster(
+            seed, 3, Map.of("replica.chunk.bytes", "100", "replica.window.bytes", "8192"));
     PartitionId partitionId = smallWindow.createPartition(1, 2, 3);
     smallWindow.crashAndFence(3);
     smallWindow
@@ -383,9 +395,9 @@ class CatchUpTest {
         .waitForResult();
   }
 
-  private static TestCluster createCluster(int chunkBytes) {
+  private TestCluster createCluster(int chunkBytes) {
     return new TestCluster(
-        4,
+        seed,
         3,
         Map.of(
             "log.cache.bytes",

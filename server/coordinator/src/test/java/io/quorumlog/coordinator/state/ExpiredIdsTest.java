@@ -52,7 +52,8 @@ class ExpiredIdsTest {
       expiredIds.listTombstones().forEach(restored::putTombstone);
       int reusedPercent = random.nextInt(101);
       for (int count = 0; count < 200; count++) {
-        Tombstone added = createTombstone(random.nextInt(2 * CAPACITY), random.nextInt(100) < reusedPercent);
+        Tombstone added =
+            createTombstone(random.nextInt(2 * CAPACITY), random.nextInt(100) < reusedPercent);
         expiredIds.putTombstone(added);
         restored.putTombstone(added);
         addToModel(expected, added);
@@ -68,13 +69,19 @@ class ExpiredIdsTest {
     tombstones.removeIf(other -> other.idHash().equals(added.idHash()));
     tombstones.add(added);
     if (tombstones.size() > CAPACITY) {
-      boolean removesReused = tombstones.stream().filter(Tombstone::wasReused).count() > CAPACITY / 2;
-      tombstones.remove(tombstones.stream().filter(other -> other.wasReused() == removesReused).findFirst().orElseThrow());
+      boolean removesReused =
+          tombstones.stream().filter(Tombstone::wasReused).count() > CAPACITY / 2;
+      tombstones.remove(
+          tombstones.stream()
+              .filter(other -> other.wasReused() == removesReused)
+              .findFirst()
+              .orElseThrow());
     }
   }
 
   private static Tombstone createTombstone(int index, boolean wasReused) {
-    return new Tombstone(new UUID(0, index), new ProducerIdentity(index, (short) 0), null, null, wasReused);
+    return new Tombstone(
+        new UUID(0, index), new ProducerIdentity(index, (short) 0), null, null, wasReused);
   }
 
   private void installCountingMaps() throws IllegalAccessException {

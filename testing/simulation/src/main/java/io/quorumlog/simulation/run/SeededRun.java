@@ -147,7 +147,8 @@ final class SeededRun {
       }
     }
     if (profile == FaultProfile.PERSISTENT) {
-      checkAvailability(cluster, faults.createPersistentFaults(), widePartitions, workloads, diskOperator);
+      checkAvailability(
+          cluster, faults.createPersistentFaults(), widePartitions, workloads, diskOperator);
     } else {
       simulator.runFor(
           FAULT_PHASE_DURATION.multipliedBy(profile == FaultProfile.REPLICATION ? 2 : 1));

@@ -544,8 +544,11 @@ class TierProofTest {
     tier.enableTier();
     tier.waitUntilEvicted();
     List<StoredObject> undoneObjects = tier.remote.listObjects();
-    // A restore skips one leader epoch per second, and the restart may have used several.
-    scenario.runForMillis(10_000);
+    if (scenario.cluster.getImage().getFeatures().level() < FeatureLevels.TIER_PROOFS) {
+      // There an undone object of a higher leader epoch stops evictions. A restore skips one epoch
+      // per second, and the restart may have used several.
+      scenario.runForMillis(10_000);
+    }
 
     restoreBackup.run();
     tier.enableTier();

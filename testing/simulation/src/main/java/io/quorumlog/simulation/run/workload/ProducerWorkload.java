@@ -1,6 +1,5 @@
 package io.quorumlog.simulation.run.workload;
 
-import io.quorumlog.simulation.replica.RefusedRetryCheck;
 import io.quorumlog.simulation.SimulatedCluster;
 import io.quorumlog.simulation.check.KeyedValue;
 import io.quorumlog.simulation.check.Observation;
@@ -8,6 +7,7 @@ import io.quorumlog.simulation.client.Acks;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.ProducerBatch;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
+import io.quorumlog.simulation.replica.RefusedRetryCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
