@@ -37,16 +37,16 @@ public interface Replicas extends LocalReplicas {
 
   /**
    * Returns the indexes, by topic id, of the partitions whose leader in the local image may have
-   * been replaced. It is empty while a controller quorum is reachable. The result is immutable.
+   * been replaced beyond a network cut. It is empty while a controller quorum is reachable, and
+   * omits those whose silent replicas have reported the same outage. That is no proof of a
+   * leadership. The result is immutable.
    */
-  default Map<UUID, IntSet> findUnconfirmedPartitions() {
+  default Map<UUID, IntSet> findPartitionsAcrossCut() {
     return Map.of();
   }
 
   /**
-   * Returns those of {@link #findUnconfirmedPartitions} whose clients may be served better by
-   * another broker. For the others, this broker observes a controller outage rather than a cut, or
-   * too few replicas are beyond that cut to commit a record. That is no proof of a leadership.
+   * Returns those of {@link #findPartitionsAcrossCut} in which a successor may be able to commit.
    */
   default Map<UUID, IntSet> findReplaceablePartitions() {
     return Map.of();

@@ -59,6 +59,10 @@ final class BrokerDirectory {
    * Its client would only reconnect, and kcat exits when it has no connection left.
    */
   Map<UUID, IntSet> selectWithheldLeaders(RequestContext context, Collection<TopicImage> topics) {
+    if (!context.getClientBehavior().rotatesBrokers() && replicas.isIsolated()) {
+      // It gets no response. kafka-go would keep one without leaders, and fail its writes.
+      return Map.of();
+    }
     Map<UUID, IntSet> unconfirmed =
         LeaderLookup.findWithheldPartitions(replicas, context.getClientBehavior());
     if (unconfirmed.isEmpty()

@@ -94,13 +94,12 @@ final class SessionPartition implements Replica.Listener {
     TopicImage topic = key.findTopic(leaders.getImage());
     replica = leaders.findLeader(topic, key.partitionIndex(), currentLeaderEpoch);
     if (replica == null) {
-      replica =
-          leaders.findUnconfirmedLeader(
-              topic, key.partitionIndex(), currentLeaderEpoch, fetchOffset);
+      replica = leaders.findUnconfirmedLeader(topic, key.partitionIndex(), currentLeaderEpoch);
+      // An empty response would keep the client from a successor.
       if (replica != null
-          && fetchOffset >= getVisibleEndOffset(replica.getLog())
-          && leaders.isWithheld(replica, client)) {
-        // An empty response would keep the client from a successor.
+          && (fetchOffset < replica.getLog().getEarliestOffset()
+              || (fetchOffset >= getVisibleEndOffset(replica.getLog())
+                  && leaders.isWithheld(replica, client)))) {
         replica = null;
       }
     }

@@ -50,6 +50,8 @@ public final class EpochEndHandler {
     OffsetForLeaderEpochResponseData response = new OffsetForLeaderEpochResponseData();
     PartitionTasks tasks =
         new PartitionTasks(loop, leaders, worker, context, AclOperation.DESCRIBE, response);
+    // A consumer reads no committed record before it has validated its position.
+    tasks.includeUnconfirmedLeaders();
     tasks.start(
         request.topics().stream().mapToLong(topic -> 1 + topic.partitions().size()).sum(),
         () -> addTasks(request, response, tasks),
@@ -103,8 +105,17 @@ public final class EpochEndHandler {
       // An undefined answer makes the consumer reset its position, so a deposed leader must not
       // give it.
       tasks.runIfConfirmed(leader, onComplete, answer);
+    } else if (leader.isUnconfirmedLeader() && maySuccessorExtendEpoch(leader, leaderEpoch)) {
+      onComplete.accept(Errors.NOT_LEADER_OR_FOLLOWER);
     } else {
       answer.run();
     }
+  }
+
+  /** A successor can have more records of an earlier epoch, until one of a later epoch commits. */
+  private static boolean maySuccessorExtendEpoch(Replica leader, int leaderEpoch) {
+    return leaderEpoch < leader.getLeaderEpoch()
+        && LeaderLookup.findEpochEnd(leader, leaderEpoch).endOffset()
+            >= leader.getLog().getHighWatermark();
   }
 }

@@ -65,6 +65,7 @@ final class PartitionTasks extends Deadlines.Entry {
   private final List<Item> items = new ArrayList<>();
   private final Set<TargetKey> targets = new HashSet<>();
   private final ClusterImage initialImage;
+  private boolean includesUnconfirmedLeaders;
   private boolean aheadOfImage;
   private boolean metadataCurrent;
   private long entryCount;
@@ -89,6 +90,11 @@ final class PartitionTasks extends Deadlines.Entry {
     access = context.getAccess();
     initialImage = leaders.getImage();
     this.response = response;
+  }
+
+  /** Lets the tasks run on {@linkplain Replica#isUnconfirmedLeader unconfirmed leaders} too. */
+  void includeUnconfirmedLeaders() {
+    includesUnconfirmedLeaders = true;
   }
 
   /**
@@ -211,6 +217,9 @@ final class PartitionTasks extends Deadlines.Entry {
           countCompletion();
         };
     Replica leader = leaders.findLeader(topic, partitionIndex, item.expectedLeaderEpoch());
+    if (leader == null && includesUnconfirmedLeaders) {
+      leader = leaders.findUnconfirmedLeader(topic, partitionIndex, item.expectedLeaderEpoch());
+    }
     if (leader == null) {
       onComplete.accept(
           LeaderLookup.explainMissingLeader(

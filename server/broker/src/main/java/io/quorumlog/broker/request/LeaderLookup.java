@@ -61,7 +61,7 @@ public final class LeaderLookup {
    */
   public static Map<UUID, IntSet> findWithheldPartitions(Replicas replicas, ClientBehavior client) {
     return client.toleratesWithheldLeader()
-        ? replicas.findUnconfirmedPartitions()
+        ? replicas.findPartitionsAcrossCut()
         : replicas.findReplaceablePartitions();
   }
 
@@ -73,17 +73,13 @@ public final class LeaderLookup {
         .contains(partitionId.partitionIndex());
   }
 
-  /**
-   * Returns the replica if it is an unconfirmed leader that has not deleted {@code offset}. Its
-   * committed records are never wrong.
-   */
+  /** Like {@link #findLeader}, for an unconfirmed one. Its committed records are never wrong. */
   public @Nullable Replica findUnconfirmedLeader(
-      @Nullable TopicImage topic, int partitionIndex, int expectedLeaderEpoch, long offset) {
+      @Nullable TopicImage topic, int partitionIndex, int expectedLeaderEpoch) {
     Replica replica = findReplica(topic, partitionIndex);
     return replica != null
             && replica.isUnconfirmedLeader()
             && (expectedLeaderEpoch < 0 || expectedLeaderEpoch == replica.getLeaderEpoch())
-            && offset >= replica.getLog().getEarliestOffset()
         ? replica
         : null;
   }

@@ -87,7 +87,7 @@ final class AdminApisFixture {
             Map.of(
                 "isIsolated",
                 _ -> isolated,
-                "findUnconfirmedPartitions",
+                "findReplaceablePartitions",
                 _ -> Map.of(),
                 "getReplica",
                 _ -> replica));

@@ -27,7 +27,10 @@ final class IsolationDetector {
 
   /** The results of one pass over the replicas. Each map has partition indexes by topic id. */
   private record Partitions(
-      Map<UUID, IntSet> unconfirmed, Map<UUID, IntSet> replaceable, boolean hasConfirmedLeader) {}
+      Map<UUID, IntSet> unconfirmed,
+      Map<UUID, IntSet> acrossCut,
+      Map<UUID, IntSet> replaceable,
+      boolean hasConfirmedLeader) {}
 
   /** Computed on demand, and valid until a role changes or the monitor runs. */
   private @Nullable Partitions partitions;
@@ -79,9 +82,13 @@ final class IsolationDetector {
     return isIsolated() && !getPartitions().hasConfirmedLeader();
   }
 
-  /** See {@link Replicas#findUnconfirmedPartitions}. */
-  Map<UUID, IntSet> findUnconfirmedPartitions() {
+  private Map<UUID, IntSet> findUnconfirmedPartitions() {
     return environment.session().isQuorumReachable() ? Map.of() : getPartitions().unconfirmed();
+  }
+
+  /** See {@link Replicas#findPartitionsAcrossCut}. */
+  Map<UUID, IntSet> findPartitionsAcrossCut() {
+    return environment.session().isQuorumReachable() ? Map.of() : getPartitions().acrossCut();
   }
 
   /** See {@link Replicas#findReplaceablePartitions}. */
@@ -98,6 +105,7 @@ final class IsolationDetector {
 
   private Partitions classifyPartitions() {
     Map<UUID, IntSet> unconfirmed = new HashMap<>();
+    Map<UUID, IntSet> acrossCut = new HashMap<>();
     Map<UUID, IntSet> replaceable = new HashMap<>();
     // The last known leader beyond a cut is as likely to serve as any that another broker names.
     Map<UUID, IntSet> ledOnThisSide = new HashMap<>();
@@ -106,6 +114,7 @@ final class IsolationDetector {
       hasConfirmedLeader |= replica.isLeader();
       if (replica.getKnownEpoch() > replica.getLeaderEpoch()) {
         addPartition(unconfirmed, replica.getPartitionId());
+        addPartition(acrossCut, replica.getPartitionId());
         addPartition(replaceable, replica.getPartitionId());
         addPartition(ledOnThisSide, replica.getPartitionId());
       } else if (replica.isUnconfirmedLeader()) {
@@ -125,8 +134,11 @@ final class IsolationDetector {
             addPartition(ledOnThisSide, partitionId);
           }
           TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
-          if (state.countNodes(state.computeMask(cutPeerIds))
-              >= topic.getConfig().getEffectiveMinIsr(state)) {
+          int cutMask = state.computeMask(cutPeerIds);
+          if (cutMask != 0) {
+            addPartition(acrossCut, partitionId);
+          }
+          if (state.countNodes(cutMask) >= topic.getConfig().getEffectiveMinIsr(state)) {
             addPartition(replaceable, partitionId);
           }
         }
@@ -135,10 +147,11 @@ final class IsolationDetector {
     // A majority beyond the cut can give a partition new replicas.
     boolean isInMinority = 2 * cutPeerIds.length > peers.getPeerCount();
     if (isIsolated()) {
-      return new Partitions(unconfirmed, ledOnThisSide, hasConfirmedLeader);
+      return new Partitions(unconfirmed, unconfirmed, ledOnThisSide, hasConfirmedLeader);
     }
-    return new Partitions(
-        unconfirmed, isInMinority ? unconfirmed : replaceable, hasConfirmedLeader);
+    return isInMinority
+        ? new Partitions(unconfirmed, unconfirmed, unconfirmed, hasConfirmedLeader)
+        : new Partitions(unconfirmed, acrossCut, replaceable, hasConfirmedLeader);
   }
 
   private static void addPartition(Map<UUID, IntSet> partitions, PartitionId partitionId) {

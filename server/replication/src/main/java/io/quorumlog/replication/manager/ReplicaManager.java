@@ -176,8 +176,8 @@ public final class ReplicaManager implements Replicas {
   }
 
   @Override
-  public Map<UUID, IntSet> findUnconfirmedPartitions() {
-    return isolation.findUnconfirmedPartitions();
+  public Map<UUID, IntSet> findPartitionsAcrossCut() {
+    return isolation.findPartitionsAcrossCut();
   }
 
   @Override

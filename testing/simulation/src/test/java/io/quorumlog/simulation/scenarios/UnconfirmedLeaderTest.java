@@ -16,6 +16,11 @@ import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +81,34 @@ class UnconfirmedLeaderTest {
     scenario.runForMillis(3_000);
 
     assertKeepsClient(scenario.client);
+    assertKeepsClient(createClient("apache-kafka-java"));
+  }
+
+  /** A Java consumer validates its committed offset before it fetches. */
+  @Test
+  void reportsOnlyEpochEndsThatNoSuccessorCanContradict() {
+    scenario.produceValues("first");
+    int firstEpoch = scenario.getState().leaderEpoch();
+    scenario.crashAndFence(1);
+    scenario.produceValues("second");
+    int secondEpoch = scenario.getState().leaderEpoch();
+    scenario.startBrokers(1);
+    scenario.waitForIsr(1, 2, 3);
+    int previousLeaderId = scenario.getState().leaderId();
+    scenario.crashAndFence(previousLeaderId);
+    int leaderId = scenario.waitForLeader();
+    int leaderEpoch = scenario.getState().leaderEpoch();
+    scenario.runForMillis(500);
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.getMachine(1 + 2 + 3 - previousLeaderId - leaderId).crash();
+    scenario.runForMillis(3_000);
+
+    assertThat(readEpochEnd(leaderId, firstEpoch).endOffset()).isOne();
+    assertThat(readEpochEnd(leaderId, leaderEpoch).endOffset()).isEqualTo(2);
+    for (int epoch : List.of(secondEpoch, leaderEpoch + 1)) {
+      assertThat(readEpochEnd(leaderId, epoch).errorCode())
+          .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    }
   }
 
   @Test
@@ -100,7 +133,9 @@ class UnconfirmedLeaderTest {
     assertThat(isConnectionRefused()).isFalse();
 
     for (int round = 0; round < 2; round++) {
-      assertThat(findLeader(createClient(""), 1, scenario.partition).isSuccess()).isFalse();
+      // kafka-go would keep a response without leaders, and fail its writes to any partition.
+      assertThat(findLeader(createClient(""), 1, scenario.partition).error())
+          .isEqualTo(Errors.NETWORK_EXCEPTION);
       scenario.runForMillis(9_000);
       assertThat(isConnectionRefused()).isTrue();
       scenario.runForMillis(1_200);
@@ -357,6 +392,23 @@ class UnconfirmedLeaderTest {
   private Outcome<List<StoredRecord>> fetchRecords(SimulatedClient client, long fetchOffset) {
     return scenario.callClient(
         callback -> client.fetchRecords(1, scenario.partition, -1, fetchOffset, 1 << 20, callback));
+  }
+
+  private EpochEndOffset readEpochEnd(int brokerId, int leaderEpoch) {
+    var request = new OffsetForLeaderEpochRequestData();
+    request
+        .topics()
+        .add(
+            new OffsetForLeaderTopic()
+                .setTopic(scenario.partition.topic())
+                .setPartitions(
+                    List.of(new OffsetForLeaderPartition().setLeaderEpoch(leaderEpoch))));
+    Outcome<OffsetForLeaderEpochResponseData> outcome =
+        scenario.callClient(
+            callback ->
+                scenario.client.sendRequest(
+                    brokerId, request, 4, OffsetForLeaderEpochResponseData.class, callback));
+    return outcome.getResult().topics().find(scenario.partition.topic()).partitions().getFirst();
   }
 
   private Outcome<Long> readStartOffset(TopicPartition partition) {
