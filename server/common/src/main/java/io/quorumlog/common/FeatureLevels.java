@@ -135,6 +135,9 @@ public final class FeatureLevels {
    */
   public static final int TRANSACTION_RECOVERY = 9;
 
+  /** The lowest level at which a recreated topic starts above its predecessor's leader epochs. */
+  public static final int CONTINUES_LEADER_EPOCHS = 9;
+
   /** The lowest level at which a broker can read a group's offsets from its coordinator. */
   public static final int FORWARDS_OFFSET_FETCH = 9;
 

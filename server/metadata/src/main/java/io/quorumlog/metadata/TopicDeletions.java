@@ -1,5 +1,6 @@
 package io.quorumlog.metadata;
 
+import java.util.stream.IntStream;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.Since;
 import java.util.ArrayList;
@@ -24,8 +25,27 @@ public record TopicDeletions(List<Deletion> deletions, long omittedEndOffset) {
    * A topic, and the end offset of the entry that deleted it.
    *
    * @param topicId null if it was deleted below {@link FeatureLevels#DELETED_TOPIC_IDS}
+   * @param nextLeaderEpoch above those of all its partitions, or 0 below {@link
+   *     FeatureLevels#CONTINUES_LEADER_EPOCHS}
    */
-  public record Deletion(String topicName, long endOffset, @Since(6) @Nullable UUID topicId) {}
+  public record Deletion(
+      String topicName,
+      long endOffset,
+      @Since(6) @Nullable UUID topicId,
+      @Since(FeatureLevels.CONTINUES_LEADER_EPOCHS) int nextLeaderEpoch) {}
+
+  /**
+   * Returns the first leader epoch of a new topic. Clients keep epochs and positions by name: they
+   * ignore metadata with a lower epoch, and check their position only after a higher one.
+   */
+  int findFirstLeaderEpoch(String topicName) {
+    for (Deletion deletion : deletions.reversed()) {
+      if (deletion.topicName().equals(topicName)) {
+        return deletion.nextLeaderEpoch();
+      }
+    }
+    return 0;
+  }
 
   public boolean containsTopic(UUID topicId) {
     return deletions.stream().anyMatch(deletion -> topicId.equals(deletion.topicId()));
@@ -49,10 +69,18 @@ public record TopicDeletions(List<Deletion> deletions, long omittedEndOffset) {
     topics.forEach(
         topic ->
             allDeletions.add(
-                new Deletion(topic.getName(), endOffset, storesIds ? topic.getId() : null)));
+                new Deletion(topic.getName(), endOffset, storesIds ? topic.getId() : null,
+ featureLevel < FeatureLevels.CONTINUES_LEADER_EPOCHS ? 0 : findLastLeaderEpoch(topic) + 1)));
     int omittedCount = Math.max(0, allDeletions.size() - MAX_DELETION_COUNT);
     return new TopicDeletions(
         List.copyOf(allDeletions.subList(omittedCount, allDeletions.size())),
         omittedCount == 0 ? omittedEndOffset : allDeletions.get(omittedCount - 1).endOffset());
+  }
+
+  private static int findLastLeaderEpoch(TopicImage topic) {
+    return IntStream.range(0, topic.getPartitionCount())
+        .map(index -> topic.getPartition(index).leaderEpoch())
+        .max()
+        .orElse(0);
   }
 }

@@ -19,9 +19,12 @@ import org.junit.jupiter.api.Test;
 class RecreatedTopicTest {
   private static final TopicPartition PARTITION = new TopicPartition("reused", 0);
 
-  /** The new partition has a lower leader epoch and another leader (KAFKA-12257, KAFKA-13488). */
+  /**
+   * The new partition has another leader (KAFKA-12257, KAFKA-13488), and more records than the
+   * consumer has read in the old one.
+   */
   @Test
-  void runningClientsFollowTopicWhoseLeaderEpochStartsAgain() throws Exception {
+  void runningClientsFollowRecreatedTopicFromItsStart() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 3, Map.of("auto.create.topics.enable", "false"));
         Admin admin = Clients.createAdmin(cluster);
         var producer = Clients.createProducer(cluster, Map.of());
@@ -43,18 +46,21 @@ class RecreatedTopicTest {
 
       admin.deleteTopics(List.of(PARTITION.topic())).all().get();
       createTopic(admin, List.of(3));
-      assertThat(fetchLeaderEpoch(admin)).isLessThan(oldLeaderEpoch);
+      assertThat(fetchLeaderEpoch(admin)).isGreaterThan(oldLeaderEpoch);
 
-      assertThat(producer.send(new ProducerRecord<>(PARTITION.topic(), "new")).get().offset())
-          .isZero();
+      List<String> newValues = List.of("0", "1", "2", "3", "4");
+      for (String value : newValues) {
+        assertThat(producer.send(new ProducerRecord<>(PARTITION.topic(), value)).get().offset())
+            .isEqualTo(Long.parseLong(value));
+      }
       List<String> values = new ArrayList<>();
       Clients.waitUntil(
-          "the new record is read",
+          "the last new record is read",
           () -> {
             consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
-            return !values.isEmpty();
+            return values.contains(newValues.getLast());
           });
-      assertThat(values).containsExactly("new");
+      assertThat(values).isEqualTo(newValues);
     }
   }
 
