@@ -2,6 +2,7 @@
 
 import sys
 import threading
+import time
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 
@@ -30,6 +31,26 @@ def produce_records(topic, settings, input_ended):
     while not input_ended.is_set():
         producer.poll(0.1)
     producer.flush()
+
+
+def produce_transactions(topic, settings, _):
+    producer = Producer(settings)
+    consumer = Consumer({"group.id": topic, "log_level": 0})
+    group_metadata = consumer.consumer_group_metadata()
+    consumer.close()
+    producer.init_transactions()
+    producer.begin_transaction()
+    for line in sys.stdin:
+        key, value = line.rstrip("\n").split("\t")
+        if key == "commit":
+            producer.send_offsets_to_transaction([TopicPartition(topic, 0, int(value))], group_metadata)
+            time.sleep(2)
+            producer.commit_transaction()
+            print(f"Committed:{value}", flush=True)
+            producer.begin_transaction()
+        else:
+            producer.produce(topic, value, key, on_delivery=lambda _, message: print_record(message))
+            producer.flush()
 
 
 def consume_records(topic, settings, input_ended):
@@ -80,5 +101,6 @@ def copy_records(topic, settings, _):
 
 
 if __name__ == "__main__":
-    run_mode = {"produce": produce_records, "consume": consume_records, "copy": copy_records}[sys.argv[1]]
+    modes = {"produce": produce_records, "transact": produce_transactions, "consume": consume_records, "copy": copy_records}
+    run_mode = modes[sys.argv[1]]
     run_mode(sys.argv[2], dict(argument.split("=", 1) for argument in sys.argv[3:]), threading.Event())

@@ -3,6 +3,7 @@
 import logging
 import sys
 import threading
+import time
 
 from kafka import ConsumerRebalanceListener, KafkaConsumer, KafkaProducer
 
@@ -40,6 +41,23 @@ def produce_records(topic, settings):
     producer.close()
 
 
+def produce_transactions(topic, settings):
+    producer = KafkaProducer(**settings)
+    producer.init_transactions()
+    producer.begin_transaction()
+    for line in sys.stdin:
+        key, value = line.rstrip("\n").split("\t")
+        if key == "commit":
+            # It sends no offset: 2.3.0 hangs at any error in a TxnOffsetCommit response.
+            time.sleep(2)
+            producer.commit_transaction()
+            print(f"Committed:{value}", flush=True)
+            producer.begin_transaction()
+        else:
+            print_record(value, producer.send(topic, value.encode(), key.encode()).get())
+    producer.close()
+
+
 def consume_records(topic, settings):
     consumer = KafkaConsumer(auto_offset_reset="earliest", **settings)
     consumer.subscribe([topic], listener=RebalancePrinter())
@@ -59,5 +77,5 @@ def parse_settings(arguments):
 
 if __name__ == "__main__":
     logging.basicConfig(level=logging.WARNING)
-    run_mode = {"produce": produce_records, "consume": consume_records}[sys.argv[1]]
+    run_mode = {"produce": produce_records, "transact": produce_transactions, "consume": consume_records}[sys.argv[1]]
     run_mode(sys.argv[2], parse_settings(sys.argv[3:]))

@@ -33,6 +33,31 @@ async function produceRecords() {
   await producer.disconnect();
 }
 
+async function produceTransactions() {
+  const producer = kafka.producer({
+    createPartitioner: Partitioners.DefaultPartitioner,
+    transactionalId: settings["transactional.id"],
+    idempotent: true,
+    maxInFlightRequests: 1,
+  });
+  await producer.connect();
+  let transaction = await producer.transaction();
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const [key, value] = line.split("\t");
+    if (key === "commit") {
+      await transaction.sendOffsets({ consumerGroupId: topic, topics: [{ topic, partitions: [{ partition: 0, offset: value }] }] });
+      await new Promise((resolve) => setTimeout(resolve, 2000));
+      await transaction.commit();
+      console.log(`Committed:${value}`);
+      transaction = await producer.transaction();
+    } else {
+      const [result] = await transaction.send({ topic, messages: [{ key, value }] });
+      printRecord(result.partition, result.baseOffset, value);
+    }
+  }
+  await producer.disconnect();
+}
+
 async function consumeRecords() {
   const consumer = kafka.consumer({ groupId: settings["group.id"], maxWaitTimeInMs: 100, rackId: settings["client.rack"] });
   consumer.on(consumer.events.GROUP_JOIN, ({ payload }) => console.log(`Assigned:${payload.memberAssignment[topic]}`));
@@ -43,7 +68,7 @@ async function consumeRecords() {
   await consumer.disconnect();
 }
 
-({ produce: produceRecords, consume: consumeRecords })[mode]().then(
+({ produce: produceRecords, transact: produceTransactions, consume: consumeRecords })[mode]().then(
   () => process.exit(0),
   (error) => {
     console.error(error);

@@ -47,6 +47,14 @@ final class ClientPair implements Workload {
       String producerSettings,
       String consumerSettings,
       Set<Promise> promises) {
+    List<String> listProducerSettings() {
+      return joinSettings(producerSettings, List.of());
+    }
+
+    List<String> listConsumerSettings() {
+      return joinSettings(consumerSettings, List.of());
+    }
+
     @Override
     public String toString() {
       return name;

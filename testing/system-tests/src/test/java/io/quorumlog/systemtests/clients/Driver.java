@@ -64,6 +64,18 @@ enum Driver {
         });
   }
 
+  boolean hasTransactions() {
+    return this != KCAT && this != CONSOLE_TOOLS && this != SARAMA;
+  }
+
+  /** The transactional id, and the group that gets its offsets, have the name of the topic. */
+  ClientProcess startTransactor(String servers, String topic, List<String> settings)
+      throws IOException {
+    return new ClientProcess(
+        createCommand(
+            "transact", servers, topic, concatenate(settings, "transactional.id=" + topic)));
+  }
+
   /** Copies {@code topic} exactly once to the topic that has the name of its {@code group.id}. */
   List<String> createCopierCommand(String servers, String topic, List<String> settings) {
     return createCommand("copy", servers, topic, settings);

@@ -1,5 +1,6 @@
 package io.quorumlog.systemtests.clients;
 
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -30,7 +31,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 public final class JavaDriver {
   private JavaDriver() {}
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws Exception {
     Properties settings = new Properties();
     for (int index = 2; index < arguments.length; index++) {
       String[] pair = arguments[index].split("=", 2);
@@ -39,6 +40,8 @@ public final class JavaDriver {
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     if (arguments[0].equals("produce")) {
       produceRecords(arguments[1], settings, input);
+    } else if (arguments[0].equals("transact")) {
+      produceTransactions(arguments[1], settings, input);
     } else if (arguments[0].equals("copy")) {
       copyRecords(arguments[1], settings);
     } else {
@@ -68,6 +71,31 @@ public final class JavaDriver {
     }
     if (failure.get() != null) {
       throw new IOException("a record failed", failure.get());
+    }
+  }
+
+  @SuppressWarnings("removal") // No other way names a group without a consumer in all versions.
+  private static void produceTransactions(String topic, Properties settings, BufferedReader input)
+      throws Exception {
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      for (String line = input.readLine(); line != null; line = input.readLine()) {
+        String[] fields = line.split("\t", 2);
+        if (fields[0].equals("commit")) {
+          producer.sendOffsetsToTransaction(
+              Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(Long.parseLong(fields[1]))),
+              new ConsumerGroupMetadata(topic));
+          Thread.sleep(2000);
+          producer.commitTransaction();
+          System.out.println("Committed:" + fields[1]);
+          producer.beginTransaction();
+        } else {
+          var metadata = producer.send(new ProducerRecord<>(topic, fields[0], fields[1])).get();
+          printRecord(metadata.partition(), metadata.offset(), fields[1]);
+        }
+      }
     }
   }
 

@@ -1,5 +1,12 @@
 package io.quorumlog.systemtests.clients;
 
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Optional;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.systemtests.Clients;
 import java.time.Duration;
@@ -74,6 +81,28 @@ final class Topics {
         cluster,
         "every preferred replica leads",
         partition -> partition.replicas().getFirst().equals(partition.leader()));
+  }
+
+  /** Makes each partition's second replica the preferred one, and waits until that leads. */
+  static void rotateLeaders(TemporaryCluster cluster) throws Exception {
+    try (Admin admin = Clients.createAdmin(cluster)) {
+      Set<String> topics =
+          admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
+      Map<TopicPartition, Optional<NewPartitionReassignment>> orders = new HashMap<>();
+      for (TopicDescription topic : admin.describeTopics(topics).allTopicNames().get().values()) {
+        for (TopicPartitionInfo partition : topic.partitions()) {
+          List<Integer> replicaIds =
+              new ArrayList<>(partition.replicas().stream().map(Node::id).toList());
+          Collections.rotate(replicaIds, -1);
+          orders.put(
+              new TopicPartition(topic.name(), partition.partition()),
+              Optional.of(new NewPartitionReassignment(replicaIds)));
+        }
+      }
+      admin.alterPartitionReassignments(orders).all().get();
+      admin.electLeaders(ElectionType.PREFERRED, orders.keySet()).partitions().get();
+    }
+    waitForFailback(cluster);
   }
 
   private static void waitForAllPartitions(
