@@ -32,8 +32,8 @@ The two stalls of Java `group.protocol=consumer` groups on recreated topics were
 
 The first guess, from reading the code, was a revocation that a member never acknowledges for a deleted topic. No traced stall had that cause.
 
-## Not built
+## Later changes
 
-- Starting a recreated topic above its predecessor's leader epochs would hide the first two defects. They also occur with Kafka, and the Java member would still hold the old topic's offset.
+A recreated topic now [starts above its predecessor's leader epochs](bugs/recreated-topic-was-skipped.md), which removes the cause of the first two stalls. The rounds above were not repeated.
 
 The commit of the old topic's offset was [fixed later](bugs/member-committed-deleted-topics-offset.md), and `PendingLeaves` now also repeats the failed leave of a member with `group.protocol=consumer`.

@@ -112,7 +112,7 @@ class RecreatedTopicCommitTest {
   }
 
   @Test
-  @ExpectedToFail("a consumer that assigns its own partitions commits like an administrator")
+  @ExpectedToFail("a non-member without leader epochs commits like an administrator")
   void refusesPositionThatNonMemberHasReadInTheDeletedTopic() {
     assertThat(administrator.commitOffset(0, 999)).isEqualTo(Errors.NONE);
     recreateTopic(CoordinatorFixture.TOPIC);

@@ -443,7 +443,10 @@ final class ImageEditor {
     TopicEditor editor = editTopic(addition.topicId()).editor;
     int minIsr = editor.getConfig().minInSyncReplicas();
     // A new topic has a new id, so no broker can hold epochs of its partitions.
-    int leaderEpoch = previous.getTopic(addition.topicId()) == null ? previous.getTopicDeletions().findFirstLeaderEpoch(editor.getName()) : minLeaderEpoch;
+    int leaderEpoch =
+        previous.getTopic(addition.topicId()) == null
+            ? previous.getTopicDeletions().findFirstLeaderEpoch(editor.getName())
+            : minLeaderEpoch;
     for (NewPartition partition : addition.partitions()) {
       int replicaMask = (1 << partition.replicas().length) - 1;
       int elrMask =

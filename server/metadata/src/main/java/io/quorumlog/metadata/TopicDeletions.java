@@ -1,6 +1,5 @@
 package io.quorumlog.metadata;
 
-import java.util.stream.IntStream;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.wire.Since;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,8 +69,13 @@ public record TopicDeletions(List<Deletion> deletions, long omittedEndOffset) {
     topics.forEach(
         topic ->
             allDeletions.add(
-                new Deletion(topic.getName(), endOffset, storesIds ? topic.getId() : null,
- featureLevel < FeatureLevels.CONTINUES_LEADER_EPOCHS ? 0 : findLastLeaderEpoch(topic) + 1)));
+                new Deletion(
+                    topic.getName(),
+                    endOffset,
+                    storesIds ? topic.getId() : null,
+                    featureLevel < FeatureLevels.CONTINUES_LEADER_EPOCHS
+                        ? 0
+                        : findLastLeaderEpoch(topic) + 1)));
     int omittedCount = Math.max(0, allDeletions.size() - MAX_DELETION_COUNT);
     return new TopicDeletions(
         List.copyOf(allDeletions.subList(omittedCount, allDeletions.size())),

@@ -36,7 +36,9 @@ final class CompactedTopicReader implements Workload {
         var second = Clients.createProducer(cluster, Map.of("linger.ms", 10_000))) {
       admin
           .createTopics(
-              topics.stream().map(name -> new NewTopic(name, 1, (short) 3).configs(config)).toList())
+              topics.stream()
+                  .map(name -> new NewTopic(name, 1, (short) 3).configs(config))
+                  .toList())
           .all()
           .get();
       writeBatches(first, topics, "a0", "b0");

@@ -1,6 +1,5 @@
 package io.quorumlog.systemtests.clients;
 
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -85,7 +85,8 @@ public final class JavaDriver {
         String[] fields = line.split("\t", 2);
         if (fields[0].equals("commit")) {
           producer.sendOffsetsToTransaction(
-              Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(Long.parseLong(fields[1]))),
+              Map.of(
+                  new TopicPartition(topic, 0), new OffsetAndMetadata(Long.parseLong(fields[1]))),
               new ConsumerGroupMetadata(topic));
           Thread.sleep(2000);
           producer.commitTransaction();

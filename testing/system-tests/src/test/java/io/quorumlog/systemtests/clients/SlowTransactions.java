@@ -11,7 +11,9 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
-/** A transactional producer whose transaction is open, with records, between all steps of a test. */
+/**
+ * A transactional producer whose transaction is open, with records, between all steps of a test.
+ */
 final class SlowTransactions implements Workload {
   private static final int RECORDS_PER_STEP = 20;
 
@@ -53,8 +55,7 @@ final class SlowTransactions implements Workload {
       var offsets =
           admin.listConsumerGroupOffsets(
               name, new ListConsumerGroupOffsetsOptions().requireStable(true));
-      assertThat(
-              offsets.partitionsToOffsetAndMetadata().get().values())
+      assertThat(offsets.partitionsToOffsetAndMetadata().get().values())
           .as("the committed offset")
           .extracting(OffsetAndMetadata::offset)
           .isEqualTo(sendsOffsets ? List.of((long) commitCount) : List.of());

@@ -1,23 +1,23 @@
 package io.quorumlog.systemtests.clients;
 
-import org.apache.kafka.common.ElectionType;
-import org.apache.kafka.common.Node;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Optional;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.systemtests.Clients;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 
