@@ -136,12 +136,15 @@ class SpilledProducerTest {
   @Test
   @ExpectedToFail("no reachable replica knows the batch, which looks like a producer's first")
   void soleWritableReplicaRecognizesRetriesOfDeletedBatchesAfterLosingProducers() {
-    List<ProducerBatch> batches = loseProducersOfDeletedBatches();
+    for (int seed = 1; seed <= 20; seed++) {
+      scenario = new Scenario(createBuilder().seed(seed));
+      List<ProducerBatch> batches = loseProducersOfDeletedBatches();
 
-    lowerMinIsr();
+      lowerMinIsr();
 
-    for (int id = 0; id < PRODUCER_COUNT; id++) {
-      assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
+      for (int id = 0; id < PRODUCER_COUNT; id++) {
+        assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
+      }
     }
   }
 
