@@ -75,6 +75,12 @@ public final class IncarnationHistory {
   private volatile boolean storesFingerprint;
 
   /**
+   * Whether the file stays unwritten until this process has registered. After a loss of the file,
+   * a history of only unregistered processes would count as that of another copy of the directory.
+   */
+  private volatile boolean awaitsRegistration;
+
+  /**
    * Adds this process to the history. Blocks.
    *
    * @param recoveredWalPosition the WAL position before this process's first write, which could
@@ -89,6 +95,7 @@ public final class IncarnationHistory {
     this.recoveredWalPosition = recoveredWalPosition;
     this.fingerprint = NodeIdentity.readFingerprint(runtime.getDisk());
     this.predecessors = readPredecessors();
+    this.awaitsRegistration = predecessors.isEmpty() && recoveredWalPosition > 0;
     // The file is written first, because the new entry replaces the predecessor's position.
     if (!tryWriteFile(UNKNOWN_POSITION)) {
       deleteOutdatedFile();
@@ -111,6 +118,13 @@ public final class IncarnationHistory {
 
   List<EndedIncarnation> getPredecessors() {
     return predecessors;
+  }
+
+  void handleRegistration() {
+    if (awaitsRegistration) {
+      awaitsRegistration = false;
+      submitWrite();
+    }
   }
 
   /** Stores the fingerprint once the cluster's {@code level} permits it. */
@@ -235,6 +249,9 @@ public final class IncarnationHistory {
   }
 
   private void writeFile(long finalWalPosition) throws IOException {
+    if (awaitsRegistration) {
+      return;
+    }
     FILE.write(
         runtime.getDisk(),
         new Contents(incarnationId, finalWalPosition, predecessors, fingerprint),

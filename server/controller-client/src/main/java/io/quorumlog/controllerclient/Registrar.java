@@ -214,6 +214,7 @@ final class Registrar {
     long endOffset = metadata.getImage().getEndOffset();
     if (getRegistration() != null) {
       registeredOffset = Math.min(registeredOffset, endOffset);
+      history.handleRegistration();
     } else if (endOffset >= registeredOffset) {
       runtime.halt(new StartupException(describeLostRegistration()));
     }

@@ -172,6 +172,39 @@ class RecoveryProgressTest {
     assertThat(scenario.waitForLeader()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void electsIntactDisksThatLostTheirHistoriesBeforeUnregisteredProcesses(boolean isDiskFull) {
+    scenario.produceValues("last");
+    scenario.getControllerMachines().forEach(machine -> machine.crash());
+    recovery.losePower(1, 2, 3);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      SimulatedDisk disk = scenario.getDisk(brokerId);
+      if (isDiskFull) {
+        disk.setFull(true);
+        scenario.startBrokers(brokerId);
+        recovery.losePower(brokerId);
+        disk.setFull(false);
+      } else {
+        disk.flipBit("incarnations", 10);
+      }
+      scenario.startBrokers(brokerId);
+      scenario.runForMillis(500);
+      recovery.losePower(brokerId);
+    }
+
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+
+    assertThat(scenario.cluster.readCommittedValues(scenario.partition)).endsWith("last");
+    // The new history gives a proof again.
+    scenario.runForMillis(2000);
+    List.of(1, 2, 3).forEach(brokerId -> scenario.getMachine(brokerId).crash());
+    scenario.assertStaysLeaderless();
+    scenario.startBrokers(1);
+    assertThat(scenario.waitForLeader()).isEqualTo(1);
+  }
+
   /** The ISR has two members, and commits nothing, when broker 3 registers again. */
   @Test
   void keepsCommitBoundWhileIsrStaysBelowMinimumOfThree() {
