@@ -79,9 +79,10 @@ class RecoverCommandTest {
     assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("first", "second");
   }
 
-  @Test
-  void losesNothingIfIntactBrokerReturnsLate() throws Exception {
-    rollBackTwoBrokersInPowerLoss();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void losesNothingIfIntactBrokerReturnsLate(boolean isInPlace) throws Exception {
+    rollBackTwoBrokersInPowerLoss(isInPlace);
 
     startNodes(3);
 
@@ -89,13 +90,16 @@ class RecoverCommandTest {
     assertThat(Clients.readValues(cluster, TOPIC)).containsExactly("first", "second", "third");
   }
 
-  @Test
-  void goesOnWithoutMissingBrokerWhichThenSavesItsRecords() throws Exception {
-    rollBackTwoBrokersInPowerLoss();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void goesOnWithoutMissingBrokerWhichThenSavesItsRecords(boolean isInPlace) throws Exception {
+    rollBackTwoBrokersInPowerLoss(isInPlace);
     assertThat(runRecover("--dry-run").output()).contains("Brokers [3] are down");
-    assertThat(runRecover().output()).contains("confirm-stopped --bootstrap-server HOST:PORT 3");
-    Commands.runQuorumlog("confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 3)
-        .getSuccessfulOutput();
+    // The originals of copied disks may still run too.
+    String brokerIds = isInPlace ? "3" : "1 2 3";
+    assertThat(runRecover().output()).contains("confirm-stopped --bootstrap-server HOST:PORT " + brokerIds);
+    String command = "confirm-stopped --bootstrap-server %s %s".formatted(cluster.getBootstrapServers(), brokerIds);
+    Commands.runQuorumlog((Object[]) command.split(" ", -1)).getSuccessfulOutput();
 
     assertThat(runRecover().getSuccessfulOutput()).contains("Every partition has a leader");
 
@@ -296,8 +300,8 @@ class RecoverCommandTest {
   }
 
   /** Leaves brokers 1 and 2 running without the value "second", and waits for the diagnosis. */
-  private void rollBackTwoBrokersInPowerLoss() throws Exception {
-    rollBackInPowerLoss(List.of(1, 2), /* isInPlace= */ true);
+  private void rollBackTwoBrokersInPowerLoss(boolean isInPlace) throws Exception {
+    rollBackInPowerLoss(List.of(1, 2), isInPlace);
     startNodes(CONTROLLER_ID, 1, 2);
     Clients.waitUntil(
         "the controller names the missing broker",
