@@ -35,8 +35,37 @@ although each fix had passed its own test, its script and the seeds. Most regres
 Five more model-run testers read those changes and ran them. They found no fault in the grouped ISR proposals, the shared registrations or the copy in blocks, but only read the ticks, the rule for starved brokers and the balancer, and checked no time bound.
 In transactions and copied disks they found one old loss and four regressions, which have their files in [bugs/](bugs). The repairs for copied disks had no tester.
 
-- **Weaker tests.** `SlowControllerTest` no longer covers the proposals of level 8. `RecoverCommandTest` no longer covers two copied rollbacks. The producer that restamps retries tolerates a false sequence error.
-- **Not modelled:** the marker's record of a reused epoch, and the epoch increment of a checked commit.
-- Counting all tombstones for each expired id blocked the event loop for over a second when 77,800 ids expired at once. A counter replaced that, without a test or a new measurement.
 - A Java 3.9.1 `classic` group of members that live under 10 s twice made no progress for 90 s or more, apparently through chained session timeouts. An earlier build stalled for 46 s. Kafka was not compared.
 - Leads: a standby's old report of a closed connection may count for a later suspicion. Retries that were encoded again are still compared one by one.
+
+## Whether the changed tests are as strict as before
+
+A model-run review that had written none of these tests read what they lost between 4815bf70 and 19edbe5e, and commit by commit for the new ones. The verdicts without a number rest on reading.
+
+| Test | Verdict |
+|---|---|
+| The producer that restamps retries | **Restored.** It accepted any sequence error. `RefusedRetryCheck` now fails the run if that broker stores all records of the batch. A broker that refuses every compared retry fails it in 9 of 41 seeds. In 400 seeds, all 30 real refusals passed |
+| `SlowControllerTest` | **Restored.** It runs at level 8 too. There a broker repeats at most one window for each response timeout |
+| `IsrProposalTest` | **Restored.** The case of a slow commit had moved to level 8, and now runs at both |
+| `RecoverCommandTest` | **Restored.** Both cases of two rollbacks run with copies again. `recover` then needs the confirmation of all three brokers |
+| `TierProofTest` | **Restored at level 9.** The 10 s wait of ef0b5db8 had outlived its fix. Without it, 20 seeds pass at level 9. Level 8 keeps it, because evictions stop there in 1 of those seeds |
+| `TierFaultTest` | As strict. Its hanging upload now holds only objects. Holding every PUT failed in 9 of 20 seeds, because no object arrived afterwards |
+| `SequenceReuseTest` | Stricter: a changed batch must be refused and leave the log's end, where it got the stored batch's offset |
+| `RecordChecker`, the simulated fleet, `FaultyCluster` | As strict or stricter: the same conditions, descriptions of each kind of violation, real sessions, and faults on all disks |
+| `DivergedMetadataTest`, `DashboardAccuracyTest`, `CommitOrderTest`, `TierCopyTest`, `TierSettingsTest`, `UnassignedLogTest`, `TransactionReplicaTest` | As strict: moved helpers, narrower patterns, and expected failures that now pass |
+| `CleanupPolicyTest`, `CleanupSettingChangeTest`, `CompactionTest` and its scenarios | As strict. Each adds a last record, because a log now keeps that, and still requires the tombstone's removal |
+| `TransactionTest`, `TransactionCoordinatorTest`, `safety_checks.py` | They follow changed answers, and are as exact. `CoordinatorWaitTest` replaces the one deleted case |
+| `HeapAdmissionTest`, `TickTest` | **Changed limits, as in the product.** The design size gets a controller of 1 GiB instead of 0.5. Slow acknowledgements may cause half as many syncs again, at two thirds of the latency |
+
+Four older tests were weak or fragile.
+
+- **`SlowDiskOperator`** now acts only outside the faults, and only if over a quarter of the slow broker's heartbeats exceed the limit. It reads the broker's own measurement, so it cannot show a wrong one. Slow brokers are rare in seeded runs: 2 in 400 seeds, of which one got a new disk.
+- **`CatchUpTest`** passed its three copy-rate cases by luck: on 50 seeds they failed 69 times. A trace showed that the window was right. Rotations of 64 KiB WAL files stalled the copy for up to 100 ms, and capped its rate near three times the minimum, which was also the test's limit.
+  That would explain the earlier result of 0.36. With one WAL file for the copy, 100 seeds pass, with one limit tightened to a quarter, and so does the rebuild's case. In 1 of 100 seeds, a restarted follower joins 95 of 100 partitions before the others, which was not diagnosed.
+- **`SeededInputTest`**, `target=metadata, seed=0`, fails on the parent of 930b74bd with "handovers needs feature level 6, but is encoded at level=5", and passes on that commit.
+- **`IncompleteCheckpointTest`** now bounds each trim, by 50 ms and one backoff for each refused chunk. The benchmark still passes a start offset that rises slightly early, because it does not know the stored batches' sizes. `CleanupHistory` checks that rule in the simulator.
+
+The review also found [a remaining scan of the tombstones](bugs/expiration-scanned-tombstones.md) and [intact disks that counted as rolled back](bugs/lost-history-counted-as-copy.md).
+`spec/committed-epoch.pml` and `spec/repeated-commit.pml` now model the marker's record of a reused epoch and the epoch increment of a checked commit. Both rules pass, and each of eight wrong variants fails.
+
+Read and not run: a start on a full disk deletes `incarnations`. If that process ends before it registers, the controller no longer learns that the disk is a copy, or the original of a registered copy.

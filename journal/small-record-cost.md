@@ -27,7 +27,7 @@ as two clusters of four or five brokers **side by side** on the same cores, one 
 | The cleaner reads 64 KiB ahead. Its cache of 1 MiB had limited that to one page, so a merge made a device read of 34 µs for every 4 KiB | Rewrites fell from 7.9 to 2.7% of the broker, and the thread's time slices from 393 to 107 per second |
 | The replay queues high watermark entries. Each had ended its log's [batching](sync-and-checkpoint-cost.md#a-checkpoint), and most batches of a sparse log are followed by one | The replay fell from 4.3 to 3.1%. With the first row, the thread took 9.0 µs instead of 13.7, and at full size 15.5 cores instead of 23 |
 | Segments that expire within 8 minutes are not merged | About 2 µs: quiet runs took 6.3 with the presets' retention of 120 s, and 8.3 with a week's. **The presets therefore understate the cost of a long retention** |
-| A leader's sync waits for the first frame of a peer, for up to half of the acknowledgement latency, and high watermarks share a sync | Simulated, with delays of 4 to 5 ms, the wait alone: 217 syncs instead of 384, at a mean latency of 28.8 ms instead of 28.4. Both, on real brokers: 12% fewer. The sharing (a5105cea) was removed again: with it, `CatchUpTest`'s copy slowed only to 0.36 of its rate while live writes were delayed, against a limit of a third. Why was not established |
+| A leader's sync waits for the first frame of a peer, for up to half of the acknowledgement latency, and high watermarks share a sync | Simulated, with delays of 4 to 5 ms, the wait alone: 217 syncs instead of 384, at a mean latency of 28.8 ms instead of 28.4. Both, on real brokers: 12% fewer. The sharing (a5105cea) was removed again: with it, `CatchUpTest`'s copy slowed only to 0.36 of its rate while live writes were delayed, against a limit of a third. That test then passed only on [a lucky seed](checks-of-0.9.md#whether-the-changed-tests-are-as-strict-as-before) |
 | On a busy machine the tick follows the wait for a core, whatever the append rate; and 12 fetch responses skip every second tick, however long | Not separated, and with the row above. At 2,000 records/s per broker: the loop 65 µs instead of 93, syncs 6.5 instead of 20, and 0.25 requests instead of 0.41. Produce p50 rose from 33 to 36 ms, and **end-to-end p50 from 43 to 71** |
 | A link moves to its own thread only above 8 MB/s. The one large frame after a stall had moved it for a second | Those threads took 2 µs on starved cores, and 1.8 cores at full size. Afterwards they had under 0.3 cores there |
 | The young generation has a minimum | [Below](#the-young-generation) |

@@ -11,7 +11,7 @@
 | 7733072, 7735170 | Mostly 55 to 115, and above the limit now and then | A defect. Recovery needed 5 s to 5 minutes without one such sample |
 | 900284 | Mostly 120 to 260 | The broker was slow, and the check was wrong to expect full ISRs |
 
-**Fix.** A broker recovers once it has spent 5 s more within the limit than above it. A repetition lengthens the onset, and no longer the recovery. In seeded runs, `SlowDiskOperator` gives a slow broker a fast disk within 10 s,
+**Fix.** A broker recovers once it has spent 5 s more within the limit than above it. A repetition lengthens the onset, and no longer the recovery. In seeded runs, `SlowDiskOperator` gives a fast disk to a slow broker that still exceeds the limit after the faults,
 after which it must still recover by itself.
 
 **Cost.** A broker whose slowness comes and goes ends up in its ISRs, and delays writes during each episode.

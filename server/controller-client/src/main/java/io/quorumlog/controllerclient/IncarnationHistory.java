@@ -75,8 +75,8 @@ public final class IncarnationHistory {
   private volatile boolean storesFingerprint;
 
   /**
-   * Whether the file stays unwritten until this process has registered. After a loss of the file,
-   * a history of only unregistered processes would count as that of another copy of the directory.
+   * Whether the file stays unwritten until this process has registered. After a loss of the file, a
+   * history of only unregistered processes would count as that of another copy of the directory.
    */
   private volatile boolean awaitsRegistration;
 

@@ -97,8 +97,11 @@ class RecoverCommandTest {
     assertThat(runRecover("--dry-run").output()).contains("Brokers [3] are down");
     // The originals of copied disks may still run too.
     String brokerIds = isInPlace ? "3" : "1 2 3";
-    assertThat(runRecover().output()).contains("confirm-stopped --bootstrap-server HOST:PORT " + brokerIds);
-    String command = "confirm-stopped --bootstrap-server %s %s".formatted(cluster.getBootstrapServers(), brokerIds);
+    assertThat(runRecover().output())
+        .contains("confirm-stopped --bootstrap-server HOST:PORT " + brokerIds);
+    String command =
+        "confirm-stopped --bootstrap-server %s %s"
+            .formatted(cluster.getBootstrapServers(), brokerIds);
     Commands.runQuorumlog((Object[]) command.split(" ", -1)).getSuccessfulOutput();
 
     assertThat(runRecover().getSuccessfulOutput()).contains("Every partition has a leader");
