@@ -106,7 +106,7 @@ public final class MetadataLog {
       // A RuntimeException means that files with valid checksums contradict each other.
       throw new StartupException(
           "cannot open the metadata log in %s: %s"
-              .formatted(runtime.getDisk().getPath(), e.getMessage()),
+              .formatted(runtime.getDisk().getPath(), e),
           e);
     }
   }

@@ -36,6 +36,11 @@ public record DataDirectoryLock(FileChannel channel) {
    */
   static DataDirectoryLock acquire(Path directory) {
     createDirectory(directory);
+    return acquireExisting(directory);
+  }
+
+  /** Like {@link #acquire}, but neither creates {@code directory} nor changes its permissions. */
+  static DataDirectoryLock acquireExisting(Path directory) {
     try {
       FileChannel channel =
           FileChannel.open(
