@@ -82,7 +82,6 @@ These could be narrowed or removed. They are costs that were not paid.
 | The high watermark of a Fetch response can be stale | A round trip for each response, as ListOffsets has. |
 | A decision thread that computes without end is noticed after 3 s | A shorter timeout, at the risk of taking a busy controller for a hung one. |
 | Two controllers are not promised to survive a rollback | Checks of that case. Two controllers exist only during a change, and survive no crash either. |
-| The HTTP endpoints have no authentication, a changed password leaves connections open, and rates of requests and connections are not limited | Those features. [security.md](../docs/security.md) states each. |
 | An overdue log waits for the compaction of overdue logs of similar size | A job, and its memory, for each log. |
 | An index page that fails with EIO fails every log whose search reads it, and a segment of level 4 or earlier lacks the marks that isolate a damaged entry | A second copy of each index, and a rewrite of all segments at the upgrade. |
 | A damaged sole replica keeps its tombstones, and does not compact the records before the damage | The keys of the unreadable records. |

@@ -308,8 +308,8 @@ public final class BrokerNode implements Node {
   }
 
   @Override
-  public void handleTlsReload(Settings settings) {
-    security.handleTlsReload(settings);
+  public void handleTlsReload(Settings settings, String listenerName) {
+    security.handleTlsReload(settings, listenerName);
   }
 
   @Override

@@ -5,6 +5,9 @@ import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.node.config.NodeConfigFiles;
 import io.quorumlog.node.logging.LogbackLevels;
+import io.quorumlog.node.s3.S3Credentials;
+import io.quorumlog.node.s3.S3Settings;
+import io.quorumlog.runtime.system.NetworkSecurity;
 import io.quorumlog.runtime.system.SystemRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,8 +17,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -24,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies changes to the certificates, the cluster secret and the log levels while the node runs.
- * It polls, because Kubernetes and certificate tools replace a symbolic link above the file, which
+ * Applies changes to the certificates, the secrets and the log levels while the node runs. It
+ * polls, because Kubernetes and certificate tools replace a symbolic link above the file, which
  * raises no event for the file.
  */
 final class FileReloader {
@@ -80,15 +85,35 @@ final class FileReloader {
       reloadedSubjects.clear();
       node.node().handleConfigReload(settings);
     }
-    runReload(
-        runtime,
-        "the cluster secret or a certificate",
-        () -> {
-          runtime.getSecurity().reloadFiles(settings);
-          node.node().handleTlsReload(settings);
-          runtime.countEvent("config.reloaded");
-          LOG.info("Reloaded the cluster secret and the certificates");
-        });
+    if (node.storeCredentials() instanceof S3Credentials storeCredentials) {
+      runReload(
+          runtime, "the keys of the object store", () -> storeCredentials.reloadKeys(settings));
+    }
+    reloadNetworkSecurity(node);
+  }
+
+  /** An invalid file of one listener must not delay a revocation on another, or of a secret. */
+  private void reloadNetworkSecurity(RunningNode node) {
+    SystemRuntime runtime = node.runtime();
+    NetworkSecurity security = runtime.getSecurity();
+    Map<String, Runnable> reloadsBySubject = new TreeMap<>();
+    reloadsBySubject.put("the secrets", () -> security.reloadSecrets(settings));
+    for (String listenerName : security.listTlsListenerNames()) {
+      reloadsBySubject.put(
+          "the certificates of listener " + listenerName,
+          () -> {
+            security.reloadListener(settings, listenerName);
+            node.node().handleTlsReload(settings, listenerName);
+          });
+    }
+    if (reloadedSubjects.containsAll(reloadsBySubject.keySet())) {
+      return;
+    }
+    reloadsBySubject.forEach((subject, reload) -> runReload(runtime, subject, reload));
+    if (reloadedSubjects.containsAll(reloadsBySubject.keySet())) {
+      runtime.countEvent("config.reloaded");
+      LOG.info("Reloaded the cluster secret and the certificates");
+    }
   }
 
   private void runReload(SystemRuntime runtime, String subject, Runnable reload) {
@@ -134,7 +159,7 @@ final class FileReloader {
   private static boolean isReloadable(String key) {
     String baseKey = Settings.removeListenerPrefix(key);
     return key.equals(LogbackLevels.LEVELS.key())
-        || NodeSettings.RELOADABLE_SETTINGS.stream()
+        || Stream.concat(NodeSettings.RELOADABLE_SETTINGS.stream(), S3Settings.CREDENTIALS.stream())
             .anyMatch(setting -> setting.key().equals(baseKey));
   }
 

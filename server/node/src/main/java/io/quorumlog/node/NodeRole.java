@@ -9,7 +9,7 @@ import io.quorumlog.controller.ControllerNode;
 import io.quorumlog.monitoring.MonitoringSettings;
 import io.quorumlog.node.logging.LogbackLevels;
 import io.quorumlog.node.oauth.JwksTokenVerifier;
-import io.quorumlog.node.s3.S3Config;
+import io.quorumlog.node.s3.S3Credentials;
 import io.quorumlog.node.s3.S3ObjectStore;
 import io.quorumlog.node.s3.S3Settings;
 import io.quorumlog.node.warmup.JitWarmup;
@@ -52,9 +52,8 @@ public enum NodeRole {
     return this == BROKER ? NodeSettings.INTERNAL_LISTENER : NodeSettings.CONTROLLER_LISTENER;
   }
 
-  Node startNode(NodeRuntime runtime, Settings settings) {
+  Node startNode(NodeRuntime runtime, Settings settings, @Nullable S3Credentials store) {
     if (this == BROKER) {
-      S3Config store = S3Config.parseSettings(settings, System.getenv());
       return BrokerNode.startWithTokenVerifier(
           runtime,
           settings,

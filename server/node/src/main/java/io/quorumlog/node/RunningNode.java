@@ -8,6 +8,7 @@ import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.monitoring.NodeMonitor;
 import io.quorumlog.node.logging.LogbackLevels;
+import io.quorumlog.node.s3.S3Credentials;
 import io.quorumlog.runtime.Node;
 import io.quorumlog.runtime.system.NetworkSecurity;
 import io.quorumlog.runtime.system.SystemRuntime;
@@ -15,11 +16,12 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node in this process, and the runtime that owns its threads, sockets and data directory. */
-record RunningNode(Node node, SystemRuntime runtime) {
+record RunningNode(Node node, SystemRuntime runtime, @Nullable S3Credentials storeCredentials) {
   private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
 
   /**
@@ -46,7 +48,9 @@ record RunningNode(Node node, SystemRuntime runtime) {
             security,
             cause -> Runtime.getRuntime().halt(ProcessEnvironment.reportFailure(cause)));
     runtime.setLogLevels(new LogbackLevels());
-    Node node = role.startNode(runtime, settings);
+    S3Credentials storeCredentials =
+        role == NodeRole.BROKER ? S3Credentials.parseSettings(settings, System.getenv()) : null;
+    Node node = role.startNode(runtime, settings, storeCredentials);
     var monitor = new NodeMonitor(node, runtime, settings);
     if (node instanceof BrokerNode broker && Boolean.getBoolean("quorumlog.watchdog")) {
       String cache = System.getProperty("quorumlog.watchdog.cache");
@@ -56,7 +60,7 @@ record RunningNode(Node node, SystemRuntime runtime) {
     }
     runtime.startLoops();
     monitor.startServing();
-    return new RunningNode(node, runtime);
+    return new RunningNode(node, runtime, storeCredentials);
   }
 
   /** Runs a controlled shutdown, and returns whether it has completed within its timeout. */

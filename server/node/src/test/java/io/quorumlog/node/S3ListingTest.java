@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.quorumlog.common.config.Settings;
-import io.quorumlog.node.s3.S3Config;
+import io.quorumlog.node.s3.S3Credentials;
 import io.quorumlog.node.s3.S3ObjectStore;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.ObjectStore;
@@ -63,7 +63,7 @@ class S3ListingTest {
       var result = new CompletableFuture<Object>();
       S3ObjectStore.open(
               createInlineLoop(),
-              Objects.requireNonNull(S3Config.parseSettings(settings, Map.of())))
+              Objects.requireNonNull(S3Credentials.parseSettings(settings, Map.of())))
           .listNames("owner/", true, null, result::complete, result::complete);
       return result.get(60, TimeUnit.SECONDS);
     } finally {

@@ -13,6 +13,6 @@ public interface Node {
   /** Called on any thread with the changed, valid contents of the configuration file. */
   default void handleConfigReload(Settings settings) {}
 
-  /** Called on any thread once the TLS keys of {@code settings} apply to new connections. */
-  default void handleTlsReload(Settings settings) {}
+  /** Called on any thread once the TLS keys of {@code settings} apply to {@code listenerName}. */
+  default void handleTlsReload(Settings settings, String listenerName) {}
 }

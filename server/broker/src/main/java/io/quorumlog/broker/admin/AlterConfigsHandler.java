@@ -115,7 +115,6 @@ final class AlterConfigsHandler {
           .checkConfigResource(AclOperation.ALTER_CONFIGS, resource.typeId, resource.name);
       loggers.changeLevels(resource.name, resource.changes, /* validateOnly= */ true);
       if (!validateOnly) {
-        // The lines come first, because the change may disable the audit logger.
         for (var changes :
             resource.changes.stream()
                 .gather(Gatherers.windowFixed(AdminRequestAudit.MAX_CONFIG_FIELD_COUNT))

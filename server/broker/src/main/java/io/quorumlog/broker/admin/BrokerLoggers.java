@@ -35,6 +35,13 @@ record BrokerLoggers(int brokerId, @Nullable LogLevels levels) {
             "The level of %s can only be set to one of %s, or deleted."
                 .formatted(change.key(), LogLevels.LEVEL_NAMES));
       }
+      if (change.key().equals(LogLevels.AUDIT_LOGGER)
+          && !isDeletion(change)
+          && LogLevels.LEVEL_NAMES.indexOf(change.value())
+              > LogLevels.LEVEL_NAMES.indexOf("INFO")) {
+        throw Errors.INVALID_CONFIG.exception(
+            "A level above INFO would disable the audit log, which only logger.levels in the broker's configuration file can do.");
+      }
     }
     if (!validateOnly) {
       changes.forEach(

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.security;
 
+import io.quorumlog.common.Timing;
 import io.quorumlog.common.config.ClientListener;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.metadata.Acl;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
@@ -94,6 +96,9 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
               : null;
       mechanismsByListenerName.put(
           listener.name(), new SaslAuthenticator.Mechanisms(names, tokenVerifier));
+      if (tokenVerifier != null) {
+        scheduleKeyCheck(listener.name(), tokenVerifier);
+      }
     }
     metadata.addListener(ListenerStage.CLIENT_SECURITY, this::applyDelta);
   }
@@ -105,14 +110,16 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
   }
 
   /**
-   * Starts to enforce ACLs, on open connections too, if {@code settings} make a running listener
+   * Starts to enforce ACLs, on open connections too, if {@code settings} make {@code listenerName}
    * authenticate its clients. Only a restart ends the enforcement. May be called on any one thread.
    */
-  public void handleTlsReload(Settings settings) {
+  public void handleTlsReload(Settings settings, String listenerName) {
     if (!enforcesAcls()
         && hasAutomaticEnforcement
         && settings.get(SecuritySettings.AUTHORIZER) != SecuritySettings.Enforcement.DISABLED
-        && SecuritySettings.authenticatesClients(settings, listeners)) {
+        && SecuritySettings.authenticatesClients(
+            settings,
+            listeners.stream().filter(listener -> listener.name().equals(listenerName)).toList())) {
       policy = readPolicy(settings, true);
       LOG.info(
           "ssl.client.auth has enabled ACLs, with the current super.users and ssl.principal.mapping.rules");
@@ -197,6 +204,38 @@ public final class ClientSecurity implements ClientSession.Factory, Authorizer {
         enforcesAcls,
         Set.copyOf(settings.get(SecuritySettings.SUPER_USERS)),
         mappersByListenerName);
+  }
+
+  private void scheduleKeyCheck(String listenerName, TokenVerifier verifier) {
+    sasl.loop().schedule(Timing.POLL_INTERVAL_NANOS, () -> checkKeys(listenerName, verifier));
+  }
+
+  /**
+   * Expires the sessions whose signing key the issuer has removed. The tokens use the same worker,
+   * so no session has a later key than the result.
+   */
+  private void checkKeys(String listenerName, TokenVerifier verifier) {
+    boolean isSubmitted =
+        streamBearerSessions(listenerName).findAny().isPresent()
+            && sasl.tokenWorker()
+                .trySubmit(
+                    verifier::listKeyThumbprints,
+                    thumbprints -> {
+                      streamBearerSessions(listenerName)
+                          .forEach(session -> session.expireIfKeyRemoved(thumbprints));
+                      scheduleKeyCheck(listenerName, verifier);
+                    },
+                    _ -> scheduleKeyCheck(listenerName, verifier));
+    if (!isSubmitted) {
+      scheduleKeyCheck(listenerName, verifier);
+    }
+  }
+
+  private Stream<SaslAuthenticator> streamBearerSessions(String listenerName) {
+    return saslSessions.stream()
+        .filter(session -> session.getListenerName().equals(listenerName))
+        .map(session -> Objects.requireNonNull(session.authenticator))
+        .filter(SaslAuthenticator::usesBearerToken);
   }
 
   private void applyDelta(MetadataDelta delta) {

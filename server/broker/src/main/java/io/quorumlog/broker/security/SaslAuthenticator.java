@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -67,6 +68,9 @@ final class SaslAuthenticator {
 
   /** The credential that the client has proven, unless it has used a bearer token. */
   private @Nullable ScramCredential credential;
+
+  /** The keys that may have signed the client's bearer token, or none. */
+  private Set<String> keyThumbprints = Set.of();
 
   SaslAuthenticator(Shared shared, Mechanisms mechanisms, Consumer<String> closer) {
     this.shared = shared;
@@ -138,22 +142,40 @@ final class SaslAuthenticator {
   }
 
   /**
-   * A changed password leaves connections open, as in Kafka, so that clients can change theirs in
-   * turn. A snapshot skips entries, so a change in it may have been a deletion and a creation.
+   * A changed password expires the session, so that started requests, such as that change itself,
+   * get their responses. A snapshot skips entries, so a change in it may have been a deletion and a
+   * creation.
    */
   void closeIfRevoked(MetadataDelta delta) {
     if (credential == null) {
       return;
     }
-    ScramCredential previous = findCredential(delta.previousImage(), credential);
     ScramCredential current = findCredential(delta.image(), credential);
     if (current == null) {
       closer.accept("the credential of its user %s was deleted".formatted(credential.userName()));
-    } else if (delta.image().getEndOffset() > delta.previousImage().getEndOffset() + 1
-        && (previous == null || !Arrays.equals(previous.storedKey(), current.storedKey()))) {
-      closer.accept(
-          "a metadata snapshot has replaced the credential of its user " + credential.userName());
+    } else if (!Arrays.equals(credential.storedKey(), current.storedKey())) {
+      if (delta.image().getEndOffset() > delta.previousImage().getEndOffset() + 1) {
+        closer.accept(
+            "a metadata snapshot has replaced the credential of its user " + credential.userName());
+      } else {
+        expireSession();
+      }
     }
+  }
+
+  boolean usesBearerToken() {
+    return !keyThumbprints.isEmpty();
+  }
+
+  /** Expires the session if its token's key may be missing from {@code currentThumbprints}. */
+  void expireIfKeyRemoved(Set<String> currentThumbprints) {
+    if (!currentThumbprints.containsAll(keyThumbprints)) {
+      expireSession();
+    }
+  }
+
+  private void expireSession() {
+    expiryNanos = Math.min(expiryNanos, shared.loop.getNanos());
   }
 
   private static @Nullable ScramCredential findCredential(
@@ -231,6 +253,8 @@ final class SaslAuthenticator {
             result -> finishBearerExchange(message.authorizationId(), result, context)),
         failure -> {
           shared.runtime.countEvent("security.jwks_unavailable");
+          shared.denials.logFailedAuthentication(
+              context.getClientHost(), SecuritySettings.OAUTHBEARER, "the token's key is unknown");
           context.closeConnection(String.valueOf(failure.getMessage()));
         })) {
       shared.runtime.countEvent("security.token_queue_overflow");
@@ -242,8 +266,9 @@ final class SaslAuthenticator {
       String authorizationId, TokenVerifier.Result result, RequestContext context) {
     switch (result) {
       case TokenVerifier.Rejected(String reason) -> failExchange(reason, context);
-      case TokenVerifier.Accepted(String name, long expiryMillis) -> {
+      case TokenVerifier.Accepted(String name, long expiryMillis, Set<String> thumbprints) -> {
         if (authorizationId.isEmpty() || authorizationId.equals(name)) {
+          keyThumbprints = thumbprints;
           startSession(
               name,
               null,

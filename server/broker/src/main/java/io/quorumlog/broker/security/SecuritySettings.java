@@ -44,9 +44,9 @@ public final class SecuritySettings {
           "How long a SASL client may take to authenticate.");
 
   /**
-   * Bounds how long a session outlasts a changed password or a removed signing key. It is off
-   * because clients without re-authentication lose all their connections at once. Enable it if all
-   * clients support KIP-368. See journal/shared-cluster.md.
+   * Makes clients prove their credentials periodically. It is off because clients without
+   * re-authentication lose all their connections at once. Enable it if all clients support KIP-368.
+   * See journal/shared-cluster.md.
    */
   static final Setting<Duration> MAX_SESSION_LIFETIME =
       Setting.ofMillis(

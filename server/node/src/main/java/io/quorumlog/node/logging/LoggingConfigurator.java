@@ -24,6 +24,9 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
           Level.WARN,
           "io.quorumlog",
           Level.toLevel(System.getenv("QUORUMLOG_LOG_LEVEL"), Level.INFO),
+          // A level of its own, so that a change of its ancestors' levels does not disable it.
+          LogLevels.AUDIT_LOGGER,
+          Level.INFO,
           // The stock clients of the demo warn about every connection to a node that it has killed.
           "org.apache.kafka",
           Level.ERROR);

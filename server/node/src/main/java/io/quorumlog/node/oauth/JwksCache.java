@@ -1,5 +1,6 @@
 package io.quorumlog.node.oauth;
 
+import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSelector;
@@ -14,13 +15,14 @@ import java.net.URL;
 import java.text.ParseException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +30,10 @@ import org.slf4j.LoggerFactory;
  * The issuer's latest keys. They stay in use while its URL fails, so that an outage does not stop
  * the clients that have valid tokens. Confined to one worker.
  */
-final class JwksCache implements JWKSource<SecurityContext> {
+final class JwksCache implements JWKSource<JwksCache.Selection> {
+  /** Receives the thumbprints of the keys that match one token. */
+  record Selection(Set<String> keyThumbprints) implements SecurityContext {}
+
   private static final Logger LOG = LoggerFactory.getLogger(JwksCache.class);
   private static final int FETCH_TIMEOUT_MILLIS = 3000;
   private static final int MAX_JWKS_BYTES = 1 << 20;
@@ -63,8 +68,33 @@ final class JwksCache implements JWKSource<SecurityContext> {
    * @throws KeySourceException if no key matches, and the issuer may have published one
    */
   @Override
-  public List<JWK> get(JWKSelector selector, @Nullable SecurityContext context)
-      throws KeySourceException {
+  public List<JWK> get(JWKSelector selector, Selection selection) throws KeySourceException {
+    List<JWK> matches = selectKeys(selector);
+    selection.keyThumbprints().addAll(computeThumbprints(matches));
+    return matches;
+  }
+
+  Set<String> listKeyThumbprints() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - expiryNanos >= 0 && nowNanos - nextFetchNanos >= 0) {
+      refreshKeys();
+    }
+    return computeThumbprints(keys.getKeys());
+  }
+
+  private static Set<String> computeThumbprints(List<JWK> keys) {
+    Set<String> thumbprints = new HashSet<>();
+    for (JWK key : keys) {
+      try {
+        thumbprints.add(key.computeThumbprint().toString());
+      } catch (JOSEException e) {
+        throw new IllegalStateException("SHA-256 is unavailable", e);
+      }
+    }
+    return thumbprints;
+  }
+
+  private List<JWK> selectKeys(JWKSelector selector) throws KeySourceException {
     List<JWK> matches = selector.select(keys);
     long nowNanos = System.nanoTime();
     if ((matches.isEmpty() || nowNanos - expiryNanos >= 0)

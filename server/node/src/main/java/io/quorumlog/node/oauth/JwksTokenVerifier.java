@@ -5,7 +5,6 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
-import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
@@ -25,19 +24,20 @@ import java.util.Set;
 /** Accepts tokens that an RSA or EC key of a JWKS has signed. The first token fetches the keys. */
 public final class JwksTokenVerifier implements TokenVerifier {
   private final OAuthConfig config;
-  private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+  private final JwksCache keys;
+  private final DefaultJWTProcessor<JwksCache.Selection> processor = new DefaultJWTProcessor<>();
 
   public JwksTokenVerifier(OAuthConfig config) {
     this.config = config;
+    keys = createKeySource(config);
     Set<JWSAlgorithm> algorithms = new HashSet<>(JWSAlgorithm.Family.RSA);
     algorithms.addAll(JWSAlgorithm.Family.EC);
-    processor.setJWSKeySelector(
-        new JWSVerificationKeySelector<>(algorithms, createKeySource(config)));
+    processor.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, keys));
     // Issuers differ in the header typ, which Kafka ignores too.
     processor.setJWSTypeVerifier((_, _) -> {});
     // The library looks up null in these sets, which Set.of does not permit.
     var claims =
-        new DefaultJWTClaimsVerifier<SecurityContext>(
+        new DefaultJWTClaimsVerifier<JwksCache.Selection>(
             new HashSet<>(config.audiences()),
             new JWTClaimsSet.Builder().issuer(config.issuer()).build(),
             new HashSet<>(List.of("exp")),
@@ -49,7 +49,8 @@ public final class JwksTokenVerifier implements TokenVerifier {
   @Override
   public Result verifyToken(String token) throws IOException {
     try {
-      JWTClaimsSet claims = processor.process(SignedJWT.parse(token), null);
+      var selection = new JwksCache.Selection(new HashSet<>());
+      JWTClaimsSet claims = processor.process(SignedJWT.parse(token), selection);
       return claims.getClaim(config.subjectClaimName()) instanceof String userName
               && !userName.isBlank()
           ? new Accepted(
@@ -58,7 +59,8 @@ public final class JwksTokenVerifier implements TokenVerifier {
                   .getExpirationTime()
                   .toInstant()
                   .plusSeconds(config.clockSkewSeconds())
-                  .toEpochMilli())
+                  .toEpochMilli(),
+              Set.copyOf(selection.keyThumbprints()))
           : new Rejected("the token has no user name in the claim " + config.subjectClaimName());
     } catch (KeySourceException e) {
       throw new IOException("the keys at %s are unavailable: %s".formatted(config.jwksUrl(), e), e);
@@ -70,6 +72,11 @@ public final class JwksTokenVerifier implements TokenVerifier {
       // An exception that escapes a worker would halt the node.
       return new Rejected("the token is not a signed JWT");
     }
+  }
+
+  @Override
+  public Set<String> listKeyThumbprints() {
+    return keys.listKeyThumbprints();
   }
 
   private static JwksCache createKeySource(OAuthConfig config) {

@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -48,16 +48,17 @@ public final class S3ObjectStore implements ObjectStore {
   /** It is built in the background, because loading the SDK would delay a restart. */
   private final CompletableFuture<S3Client> client;
 
-  private S3ObjectStore(EventLoop loop, S3Config config) {
+  private S3ObjectStore(EventLoop loop, S3Credentials credentials) {
     this.loop = loop;
-    this.config = config;
+    this.config = credentials.getConfig();
     this.client =
-        CompletableFuture.supplyAsync(() -> createClient(config), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(
+            () -> createClient(config, credentials), Thread::startVirtualThread);
   }
 
   /** Sends no request. The return type keeps a caller's verification from loading this class. */
-  public static ObjectStore open(EventLoop loop, S3Config config) {
-    return new S3ObjectStore(loop, config);
+  public static ObjectStore open(EventLoop loop, S3Credentials credentials) {
+    return new S3ObjectStore(loop, credentials);
   }
 
   @Override
@@ -190,8 +191,15 @@ public final class S3ObjectStore implements ObjectStore {
         });
   }
 
+  private static AwsCredentials convertKeys(S3Config config) {
+    return config.sessionToken().isEmpty()
+        ? AwsBasicCredentials.create(config.accessKeyId(), config.secretAccessKey())
+        : AwsSessionCredentials.create(
+            config.accessKeyId(), config.secretAccessKey(), config.sessionToken());
+  }
+
   /** Each explicit value keeps the SDK from looking for one in files or at a metadata address. */
-  private static S3Client createClient(S3Config config) {
+  private static S3Client createClient(S3Config config, S3Credentials credentials) {
     return S3Client.builder()
         .endpointOverride(config.endpoint())
         .region(Region.of(config.region()))
@@ -199,12 +207,7 @@ public final class S3ObjectStore implements ObjectStore {
         .dualstackEnabled(false)
         .fipsEnabled(false)
         .disableS3ExpressSessionAuth(true)
-        .credentialsProvider(
-            StaticCredentialsProvider.create(
-                config.sessionToken().isEmpty()
-                    ? AwsBasicCredentials.create(config.accessKeyId(), config.secretAccessKey())
-                    : AwsSessionCredentials.create(
-                        config.accessKeyId(), config.secretAccessKey(), config.sessionToken())))
+        .credentialsProvider(() -> convertKeys(credentials.getConfig()))
         .overrideConfiguration(
             overrides ->
                 overrides

@@ -45,6 +45,9 @@ public final class S3Settings {
   public static final Setting<String> SECRET_ACCESS_KEY =
       Setting.ofSecret("remote.log.s3.secret.access.key", "The secret of that access key.");
 
+  /** The keys that a running broker reads again. */
+  public static final List<Setting<?>> CREDENTIALS = List.of(ACCESS_KEY_ID, SECRET_ACCESS_KEY);
+
   public static final List<Setting<?>> ALL =
       List.of(ENDPOINT, BUCKET, PREFIX, REGION, USES_PATH_STYLE, ACCESS_KEY_ID, SECRET_ACCESS_KEY);
 

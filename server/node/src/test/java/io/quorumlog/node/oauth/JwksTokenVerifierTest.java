@@ -58,7 +58,11 @@ class JwksTokenVerifierTest {
   @Test
   void returnsSubjectAndExpiryWithClockSkew() throws Exception {
     assertThat(verifier.verifyToken(signClaims(key, createClaims())))
-        .isEqualTo(new Accepted("alice", (nowSeconds + 3600 + 30) * 1000));
+        .isEqualTo(
+            new Accepted(
+                "alice",
+                (nowSeconds + 3600 + 30) * 1000,
+                Set.of(key.computeThumbprint().toString())));
   }
 
   @Test

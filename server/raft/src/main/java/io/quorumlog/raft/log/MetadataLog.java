@@ -105,9 +105,7 @@ public final class MetadataLog {
     } catch (IOException | RuntimeException e) {
       // A RuntimeException means that files with valid checksums contradict each other.
       throw new StartupException(
-          "cannot open the metadata log in %s: %s"
-              .formatted(runtime.getDisk().getPath(), e),
-          e);
+          "cannot open the metadata log in %s: %s".formatted(runtime.getDisk().getPath(), e), e);
     }
   }
 

@@ -41,7 +41,8 @@ public record DirectoryOwner(Path directory, int userId, int groupId) {
     }
     List<Path> paths;
     try (Stream<Path> descendants = Files.walk(directory).skip(1)) {
-      paths = descendants.filter(path -> !path.startsWith(directory.resolve("lost+found"))).toList();
+      paths =
+          descendants.filter(path -> !path.startsWith(directory.resolve("lost+found"))).toList();
     }
     for (Path path : paths) {
       if ((int) Files.getAttribute(path, "unix:uid", NOFOLLOW_LINKS) == ROOT_USER_ID) {

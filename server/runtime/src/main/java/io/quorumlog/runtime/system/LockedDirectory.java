@@ -1,8 +1,8 @@
 package io.quorumlog.runtime.system;
 
-import io.quorumlog.runtime.Disk;
 import io.quorumlog.common.DurationHistogram;
 import io.quorumlog.common.StartupException;
+import io.quorumlog.runtime.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
 

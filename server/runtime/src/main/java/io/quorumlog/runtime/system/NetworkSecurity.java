@@ -11,11 +11,11 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
@@ -85,33 +85,53 @@ public final class NetworkSecurity {
     if (settings.get(NodeSettings.HTTP_TLS)) {
       tlsListenerNames.add(TlsContext.HTTP_LISTENER_NAME);
     }
+    Map<String, TlsContext> tlsByListenerName = new TreeMap<>();
+    tlsListenerNames.forEach(name -> tlsByListenerName.put(name, new TlsContext(settings, name)));
     return new NetworkSecurity(
         settings.get(NodeSettings.NODE_ID),
         NodeSettings.getAdvertisedEndpoint(settings, internalListenerName),
         internalListenerName,
-        readCredentials(settings, tlsListenerNames, settings.get(NodeSettings.HTTP_PASSWORD_FILE)));
+        readCredentials(
+            settings, tlsByListenerName, settings.get(NodeSettings.HTTP_PASSWORD_FILE)));
+  }
+
+  public Set<String> listTlsListenerNames() {
+    return Set.copyOf(credentials.tlsByListenerName.keySet());
   }
 
   /**
-   * Reads the secrets and certificates again, for the connections that are opened from now on.
+   * Reads the cluster secret and the HTTP passwords again. All reloads need the same thread.
+   *
+   * @throws StartupException as {@link #load} does, in which case nothing has changed
+   */
+  public void reloadSecrets(Settings settings) {
+    credentials =
+        readCredentials(settings, credentials.tlsByListenerName, credentials.httpPasswordFile);
+  }
+
+  /**
+   * Reads the certificates of {@code listenerName} again, for the connections that are opened from
+   * now on.
    *
    * @throws StartupException as {@link #load} does, or if a chain outside its validity period would
    *     replace a valid one, in which case nothing has changed
    */
-  public void reloadFiles(Settings settings) {
-    Credentials reloaded =
-        readCredentials(
-            settings, credentials.tlsByListenerName.keySet(), credentials.httpPasswordFile);
+  public void reloadListener(Settings settings, String listenerName) {
+    var tls = new TlsContext(settings, listenerName);
     Instant now = Instant.now();
-    reloaded.tlsByListenerName.forEach(
-        (name, tls) -> {
-          String defect = tls.findValidityDefect(now);
-          if (defect != null && getListenerTls(name).get().findValidityDefect(now) == null) {
-            throw new StartupException(
-                "in the new certificate chain of listener %s, %s".formatted(name, defect));
-          }
-        });
-    credentials = reloaded;
+    String defect = tls.findValidityDefect(now);
+    if (defect != null && getListenerTls(listenerName).get().findValidityDefect(now) == null) {
+      throw new StartupException(
+          "in the new certificate chain of listener %s, %s".formatted(listenerName, defect));
+    }
+    Map<String, TlsContext> tlsByListenerName = new TreeMap<>(credentials.tlsByListenerName);
+    tlsByListenerName.put(listenerName, tls);
+    credentials =
+        new Credentials(
+            credentials.secrets,
+            tlsByListenerName,
+            credentials.httpPasswordFile,
+            credentials.httpPasswords);
   }
 
   public List<CertificateExpiry> listCertificateExpiries() {
@@ -160,9 +180,7 @@ public final class NetworkSecurity {
   }
 
   private static Credentials readCredentials(
-      Settings settings, Collection<String> listenerNames, String httpPasswordFile) {
-    Map<String, TlsContext> tlsByListenerName = new TreeMap<>();
-    listenerNames.forEach(name -> tlsByListenerName.put(name, new TlsContext(settings, name)));
+      Settings settings, Map<String, TlsContext> tlsByListenerName, String httpPasswordFile) {
     List<String> secretTexts =
         ClusterSecret.readTexts(Path.of(settings.get(NodeSettings.SECRET_FILE)));
     List<String> httpPasswords =

@@ -56,11 +56,15 @@ class AuditLogTest {
       assertThatThrownBy(
               () -> setConfig(admin, ConfigResource.Type.BROKER, "1", "ssl.key.password", PASSWORD))
           .hasCauseInstanceOf(ApiException.class);
-      setConfig(admin, ConfigResource.Type.BROKER_LOGGER, "1", "io.quorumlog.audit", "ERROR");
+      var loggerType = ConfigResource.Type.BROKER_LOGGER;
+      assertThatThrownBy(() -> setConfig(admin, loggerType, "1", "io.quorumlog.audit", "ERROR"))
+          .hasMessageContaining("would disable the audit log");
+      setConfig(admin, loggerType, "1", "io.quorumlog", "ERROR");
+      admin.createTopics(List.of(new NewTopic("last", 1, (short) 1))).all().get();
 
       var logFile = cluster.getDirectory().getLogFile(1);
       Clients.waitUntil(
-          "the last line is written", () -> Files.readString(logFile).contains("alter_log_levels"));
+          "the last line is written", () -> Files.readString(logFile).contains("topic=last"));
       assertThat(logFile).content().doesNotContain(PASSWORD);
       assertThat(Files.readAllLines(logFile))
           .filteredOn(line -> line.contains(" INFO audit: "))
@@ -81,7 +85,8 @@ class AuditLogTest {
               "create_acl acl_principal=User:alice acl_host=* permission=ALLOW operation=READ resource_type=TOPIC pattern_type=PREFIXED resource=orders-",
               "delete_acl acl_principal=User:alice acl_host=* permission=ALLOW operation=READ resource_type=TOPIC pattern_type=PREFIXED resource=orders-",
               "set_quota quota_user=alice quota=producer_byte_rate value=1000",
-              "alter_log_levels set=\"io.quorumlog.audit=ERROR\"");
+              "alter_log_levels set=\"io.quorumlog=ERROR\"",
+              "create_topic topic=last partitions=1 replication_factor=1");
     }
   }
 

@@ -3,8 +3,10 @@ package io.quorumlog.systemtests.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.launcher.PropertiesFiles;
 import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.Topology;
+import io.quorumlog.node.config.PropertiesReader;
 import io.quorumlog.systemtests.Clients;
 import io.quorumlog.systemtests.NodeHttp;
 import java.io.ByteArrayInputStream;
@@ -18,6 +20,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,35 @@ class CertificateReloadTest {
       secured.cluster.startStoppedNodes();
       secured.createUser("created-over-new-links", "password");
       assertThat(secured.cluster.getNode(1).pid()).isEqualTo(brokerPid);
+    }
+  }
+
+  @Test
+  void renewsCertificateAlthoughTrustStoreOfOtherListenerIsInvalid() throws Exception {
+    try (var secured = new SecuredCluster(directory, 1, Map.of())) {
+      Identity renewed = Identity.generate(directory, "renewed");
+      Path file = secured.cluster.getDirectory().getConfigFile(1);
+      Map<String, String> values = PropertiesReader.readValues(file);
+      values.put(
+          "listener.name.ssl.ssl.truststore.location",
+          Files.writeString(directory.resolve("invalid.pem"), "a half-written file").toString());
+      values.put("listener.name.sasl_ssl.ssl.keystore.location", renewed.keyStoreFile().toString());
+      Files.writeString(
+          secured.trustedCertificatesFile,
+          renewed.certificatePem() + Files.readString(secured.trustedCertificatesFile));
+      PropertiesFiles.writeValues(file, values);
+
+      Clients.waitUntil(
+          "the renewed certificate is in use",
+          () -> {
+            try {
+              return fetchCertificate(secured).equals(readTrustedCertificate(secured));
+            } catch (SSLException _) {
+              return false;
+            }
+          });
+      Clients.waitUntil(
+          "the other reload fails", () -> fetchMetrics(secured).contains("config.reload_failed"));
     }
   }
 

@@ -22,6 +22,9 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -248,6 +251,37 @@ class ClientSecurityTest {
       runTool("ConfigCommand", "--alter --user auditor --delete-config SCRAM-SHA-512");
       assertThatThrownBy(() -> auditor.listTopics().names().get())
           .hasCauseInstanceOf(SaslAuthenticationException.class);
+    }
+  }
+
+  @Test
+  void endsSessionOfChangedPasswordAfterAnsweringTheChange() throws Exception {
+    runTool("AclCommand", "--add --allow-principal User:rotator --operation Alter --cluster");
+    try (Admin admin = Admin.create(secured.createUser("rotator", PASSWORD))) {
+      admin.listTopics().names().get();
+      var credential = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096);
+
+      admin
+          .alterUserScramCredentials(
+              List.of(new UserScramCredentialUpsertion("rotator", credential, WRONG_PASSWORD)))
+          .all()
+          .get();
+
+      assertThatThrownBy(() -> admin.listTopics().names().get())
+          .hasCauseInstanceOf(SaslAuthenticationException.class);
+    }
+  }
+
+  @Test
+  void keepsProducingIfSamePasswordIsSetAgain() throws Exception {
+    runTool("TopicCommand", "--create --topic receipts");
+    runTool("AclCommand", "--add --allow-principal User:cashier --producer --topic receipts");
+    try (var producer = createProducer(secured.createUser("cashier", PASSWORD))) {
+      producer.send(new ProducerRecord<>("receipts", "before")).get();
+
+      secured.createUser("cashier", PASSWORD);
+
+      assertThat(producer.send(new ProducerRecord<>("receipts", "after")).get().offset()).isOne();
     }
   }
 

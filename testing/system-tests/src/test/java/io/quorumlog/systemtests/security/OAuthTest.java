@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
@@ -65,18 +67,22 @@ class OAuthTest {
           }
         });
     jwksServer.start();
-    secured =
-        new SecuredCluster(
-            directory,
-            1,
-            Map.of(
-                "sasl.oauthbearer.jwks.endpoint.url",
-                    "http://127.0.0.1:%d/keys".formatted(jwksServer.getAddress().getPort()),
-                "sasl.oauthbearer.jwks.endpoint.refresh.ms", "2000",
-                "sasl.oauthbearer.expected.issuer", "issuer",
-                "listener.name.sasl_ssl.sasl.oauthbearer.expected.audience", "quorumlog",
-                "sasl.oauthbearer.clock.skew.seconds", "0",
-                "connections.max.reauth.ms", "1500"));
+    secured = startCluster(directory, 1500);
+  }
+
+  private static SecuredCluster startCluster(Path clusterDirectory, int maxSessionMillis)
+      throws Exception {
+    return new SecuredCluster(
+        clusterDirectory,
+        1,
+        Map.of(
+            "sasl.oauthbearer.jwks.endpoint.url",
+                "http://127.0.0.1:%d/keys".formatted(jwksServer.getAddress().getPort()),
+            "sasl.oauthbearer.jwks.endpoint.refresh.ms", "2000",
+            "sasl.oauthbearer.expected.issuer", "issuer",
+            "listener.name.sasl_ssl.sasl.oauthbearer.expected.audience", "quorumlog",
+            "sasl.oauthbearer.clock.skew.seconds", "0",
+            "connections.max.reauth.ms", Integer.toString(maxSessionMillis)));
   }
 
   @AfterAll
@@ -148,6 +154,50 @@ class OAuthTest {
     try (Admin admin = Admin.create(createConfig(key, "admin", "quorumlog", 3))) {
       assertThat(waitForAuthenticationFailure(admin)).hasMessageContaining("Expired");
     }
+  }
+
+  @Test
+  void endsOnlyTheSessionsOfRemovedKey(@TempDir Path clusterDirectory) throws Exception {
+    RSAKey removedKey = publishKey("removed");
+    try (SecuredCluster other = startCluster(clusterDirectory, 0);
+        Admin revoked = createAdmin(other, removedKey);
+        Admin unaffected = createAdmin(other, key)) {
+      PUBLISHED_KEYS.remove(removedKey);
+
+      Clients.waitUntil(
+          "the unknown key is audited",
+          () -> {
+            revoked.listTopics(new ListTopicsOptions().timeoutMs(1000));
+            return Files.readAllLines(other.cluster.getDirectory().getLogFile(1)).stream()
+                .anyMatch(line -> line.contains("audit: action=authenticate"));
+          });
+
+      assertThat(
+              revoked
+                  .listTopics(new ListTopicsOptions().timeoutMs(1000))
+                  .names()
+                  .toCompletionStage())
+          .failsWithin(Duration.ofMinutes(1));
+      double connectionCount = countConnections(unaffected);
+      unaffected.listTopics().names().get();
+      assertThat(countConnections(unaffected)).isEqualTo(connectionCount);
+    }
+  }
+
+  /** Returns a client that has authenticated with a token of {@code signingKey}. */
+  private static Admin createAdmin(SecuredCluster target, RSAKey signingKey) throws Exception {
+    Map<String, Object> config = createConfig(signingKey, "admin", "quorumlog", 3600);
+    config.putAll(target.createConfig("SASL_SSL"));
+    Admin admin = Admin.create(config);
+    admin.listTopics().names().get();
+    return admin;
+  }
+
+  private static double countConnections(Admin admin) {
+    return admin.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+        .mapToDouble(metric -> (double) metric.metricValue())
+        .sum();
   }
 
   @Test

@@ -43,16 +43,16 @@ class TlsReloadTest {
         new Identity(renewed.keyStoreFile(), previous.keyPem(), renewed.certificatePem());
     for (Map<String, String> keySettings :
         List.of(mismatched.createKeySettings(), createStoreWithoutKey(renewed))) {
-      assertThatThrownBy(() -> security.reloadFiles(createSettings(keySettings)))
+      assertThatThrownBy(() -> reloadListeners(security, createSettings(keySettings)))
           .isInstanceOf(StartupException.class)
           .hasMessageContaining("the private key of its certificate");
     }
     Identity expired = Identity.generate(directory, "expired", "-100d");
-    assertThatThrownBy(() -> security.reloadFiles(createSettings(expired.createKeySettings())))
+    assertThatThrownBy(() -> reloadListeners(security, createSettings(expired.createKeySettings())))
         .isInstanceOf(StartupException.class)
         .hasMessageContaining("expired at");
     Identity future = Identity.generate(directory, "future", "+1d");
-    assertThatThrownBy(() -> security.reloadFiles(createSettings(future.createKeySettings())))
+    assertThatThrownBy(() -> reloadListeners(security, createSettings(future.createKeySettings())))
         .hasMessageContaining("not valid before");
     Identity expiredIssuer =
         Identity.generate(Files.createDirectory(directory.resolve("issuer")), "renewed", "-100d");
@@ -61,11 +61,11 @@ class TlsReloadTest {
             renewed.keyStoreFile(),
             renewed.keyPem(),
             renewed.certificatePem() + "\n" + expiredIssuer.certificatePem());
-    assertThatThrownBy(() -> security.reloadFiles(createSettings(chain.createKeySettings())))
+    assertThatThrownBy(() -> reloadListeners(security, createSettings(chain.createKeySettings())))
         .hasMessageContaining("expired at");
     assertThat(security.listCertificateExpiries()).isEqualTo(expiries);
 
-    security.reloadFiles(createSettings(renewed.createKeySettings()));
+    reloadListeners(security, createSettings(renewed.createKeySettings()));
   }
 
   @ParameterizedTest
@@ -77,7 +77,7 @@ class TlsReloadTest {
     var expiries = security.listCertificateExpiries();
     Identity renewed = Identity.generate(directory, "renewed", "+0d", keyAlgorithm);
 
-    security.reloadFiles(createSettings(renewed.createKeySettings()));
+    reloadListeners(security, createSettings(renewed.createKeySettings()));
 
     assertThat(security.listCertificateExpiries()).isNotEqualTo(expiries);
   }
@@ -165,5 +165,9 @@ class TlsReloadTest {
         file.toString(),
         "ssl.keystore.password",
         Identity.STORE_PASSWORD);
+  }
+
+  private static void reloadListeners(NetworkSecurity security, Settings settings) {
+    security.listTlsListenerNames().forEach(name -> security.reloadListener(settings, name));
   }
 }
