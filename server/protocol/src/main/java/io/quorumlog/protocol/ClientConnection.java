@@ -168,6 +168,13 @@ final class ClientConnection implements ConnectionHandler {
   /** Returns whether the client's quota admits {@code frame}. If not, reading is suspended. */
   private boolean admitOrThrottle(ByteBuf frame) {
     short apiKeyId = RequestOrder.getApiKeyId(frame);
+    if (session.inheritsThrottle(apiKeyId) && decoder.peekClientId(frame) instanceof String id) {
+      int throttleMillis = session.takeInheritedThrottleMillis(id, apiKeyId);
+      if (throttleMillis > 0) {
+        suspendReadingFor(throttleMillis);
+        return false;
+      }
+    }
     boolean isCharged = apiKeyId == ApiKeys.PRODUCE.id || apiKeyId == ApiKeys.FETCH.id;
     String clientId = isCharged && session.requiresAdmission() ? decoder.peekClientId(frame) : null;
     if (clientId == null) {

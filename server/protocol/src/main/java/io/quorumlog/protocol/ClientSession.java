@@ -115,6 +115,22 @@ public interface ClientSession {
     return null;
   }
 
+  /** Records the throttle of a request with {@link MutationQuota.Mode#PERMISSIVE}. */
+  default void recordMutationThrottle(String clientId, int throttleMillis) {}
+
+  /** Returns whether a request of {@code apiKeyId} needs {@link #takeInheritedThrottleMillis}. */
+  default boolean inheritsThrottle(short apiKeyId) {
+    return false;
+  }
+
+  /**
+   * Returns for how long this request waits, as if its connection had received the last throttle of
+   * the quota. A client then gains nothing by reconnecting.
+   */
+  default int takeInheritedThrottleMillis(String clientId, short apiKeyId) {
+    return 0;
+  }
+
   /** Called once, when the connection closes. */
   default void handleClose() {}
 }

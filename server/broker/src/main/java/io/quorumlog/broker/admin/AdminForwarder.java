@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.ClusterImage;
@@ -353,6 +354,12 @@ final class AdminForwarder {
             if (decoded.throttleMillis() > 0) {
               runtime.countEvent("security.mutation_throttled");
               context.throttleConnection(decoded.throttleMillis());
+              if (request.quota() instanceof MutationQuota quota
+                  && quota.mode() == MutationQuota.Mode.PERMISSIVE) {
+                context
+                    .getSession()
+                    .recordMutationThrottle(context.getClientId(), decoded.throttleMillis());
+              }
             }
             callback.accept(decoded.results());
           });

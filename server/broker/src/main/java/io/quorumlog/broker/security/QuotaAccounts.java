@@ -142,8 +142,17 @@ final class QuotaAccounts {
     }
 
     int getRequestThrottleMillis() {
+      return Math.min(getDebtMillis(), MAX_REQUEST_THROTTLE_MILLIS);
+    }
+
+    int getDebtMillis() {
       refillBalance();
-      return Math.min(bucket.getDebtMillis(), MAX_REQUEST_THROTTLE_MILLIS);
+      return bucket.getDebtMillis();
+    }
+
+    void setDebt(int debtMillis) {
+      refillBalance();
+      bucket.removeTokens(bucket.getBalance() + bucket.getRate() * debtMillis / 1000);
     }
 
     /** Implements {@link ClientSession#admitConnection}. */

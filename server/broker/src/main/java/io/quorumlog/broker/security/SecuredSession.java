@@ -1,5 +1,6 @@
 package io.quorumlog.broker.security;
 
+import org.apache.kafka.common.protocol.ApiKeys;
 import io.quorumlog.metadata.ClientQuota;
 import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.PrincipalAcls;
@@ -46,6 +47,8 @@ final class SecuredSession implements ClientSession {
   private QuotaAccounts.@Nullable Account produceAccount;
   private QuotaAccounts.@Nullable Account fetchAccount;
   private QuotaAccounts.@Nullable Account requestAccount;
+  private boolean hasInheritedRequestThrottle;
+  private boolean hasInheritedMutationThrottle;
 
   SecuredSession(
       ClientSecurity security,
@@ -203,6 +206,48 @@ final class SecuredSession implements ClientSession {
         ? null
         : new MutationQuota(
             formatKey(selection.accountKey()), selection.quota().bytesPerSecond(), mode);
+  }
+
+  @Override
+  public void recordMutationThrottle(String clientId, int throttleMillis) {
+    QuotaAccounts.Account account = findMutationAccount(clientId);
+    if (account != null) {
+      account.setDebt(throttleMillis);
+    }
+  }
+
+  @Override
+  public boolean inheritsThrottle(short apiKeyId) {
+    return (!hasInheritedRequestThrottle || (!hasInheritedMutationThrottle && isMutation(apiKeyId)))
+        && !security.getImage().getQuotas().isEmpty()
+        && isAuthenticated();
+  }
+
+  @Override
+  public int takeInheritedThrottleMillis(String clientId, short apiKeyId) {
+    int throttleMillis = 0;
+    if (!hasInheritedRequestThrottle) {
+      hasInheritedRequestThrottle = true;
+      refreshAccounts(clientId);
+      throttleMillis = takeRequestThrottleMillis();
+    }
+    if (!hasInheritedMutationThrottle && isMutation(apiKeyId)) {
+      hasInheritedMutationThrottle = true;
+      QuotaAccounts.Account account = findMutationAccount(clientId);
+      throttleMillis = Math.max(throttleMillis, account == null ? 0 : account.getDebtMillis());
+    }
+    return throttleMillis;
+  }
+
+  private static boolean isMutation(short apiKeyId) {
+    return apiKeyId == ApiKeys.CREATE_TOPICS.id
+        || apiKeyId == ApiKeys.CREATE_PARTITIONS.id
+        || apiKeyId == ApiKeys.DELETE_TOPICS.id;
+  }
+
+  /** The active controller has the balance. This account has only the debt that it has reported. */
+  private QuotaAccounts.@Nullable Account findMutationAccount(String clientId) {
+    return security.quotas.findAccount(security.getImage(), getUserName(), clientId, Kind.MUTATION);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.quorumlog.systemtests.security;
 
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,6 +93,53 @@ class RateQuotaTest {
           .isGreaterThan(Duration.ofSeconds(2));
     } finally {
       setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", null);
+    }
+  }
+
+  @Test
+  void appliesRequestThrottleToClientThatReconnects() throws Exception {
+    setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", 0.00001);
+    try {
+      long startNanos = System.nanoTime();
+      for (int count = 0; count < 3; count++) {
+        try (var connection =
+            new BrokerConnection(cluster.getNode(1).getEndpoint(), Duration.ofMinutes(1))) {
+          connection.fetchMetadata(List.of());
+        }
+      }
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(2));
+    } finally {
+      setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", null);
+    }
+  }
+
+  /** The first topic leaves a debt of 3 s beyond the burst. */
+  @Test
+  void appliesMutationThrottleToOldClientThatReconnects() throws Exception {
+    setQuota(ClientQuotaEntity.CLIENT_ID, null, "controller_mutation_rate", 1.0);
+    try {
+      long startNanos = System.nanoTime();
+      for (int partitionCount : new int[] {14, 1}) {
+        var request = new CreateTopicsRequestData();
+        request
+            .topics()
+            .add(
+                new CreateTopicsRequestData.CreatableTopic()
+                    .setName("partitions-" + partitionCount)
+                    .setNumPartitions(partitionCount)
+                    .setReplicationFactor((short) 1));
+        try (var connection =
+            new BrokerConnection(cluster.getNode(1).getEndpoint(), Duration.ofMinutes(1))) {
+          assertThat(connection.sendRequest(request, 4, CreateTopicsResponseData.class).topics())
+              .singleElement()
+              .matches(topic -> topic.errorCode() == 0);
+        }
+      }
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofMillis(2900));
+    } finally {
+      setQuota(ClientQuotaEntity.CLIENT_ID, null, "controller_mutation_rate", null);
     }
   }
 
