@@ -11,7 +11,7 @@ public final class ControllerSettings {
           "broker.session.timeout.ms",
           300,
           20,
-          "A broker is fenced when a heartbeat is overdue by this long, or by more if its recent heartbeats were late. A crashed one is fenced at once.");
+          "A broker is fenced when a heartbeat is overdue by this long, or by more if its recent heartbeats were late. A crashed one is fenced at once if a controller majority was connected to it.");
   public static final Setting<Duration> MAX_SESSION_TIMEOUT =
       Setting.ofMillis(
           "broker.session.timeout.max.ms",
@@ -23,7 +23,7 @@ public final class ControllerSettings {
           "broker.slow.latency.ms",
           50,
           0,
-          "A broker whose network, disk and pauses add this much to each write, and four times as much as on most brokers, gives up its leaderships and leaves the ISRs that can spare it, unless other machines are slow too. 0 turns this off.");
+          "A broker whose network, disk and pauses add this much to each write, and four times as much as on most brokers, gives up its leaderships and leaves the ISRs that can spare it, unless more than one machine in 50 is slow. 0 turns this off.");
   public static final Setting<Duration> STALL_TIMEOUT =
       Setting.ofMillis(
           "controller.stall.timeout.ms",

@@ -192,7 +192,7 @@ public final class TopicConfigCatalog {
           RETENTION_BYTES,
           defineDisabledFeature(
               "unclean.leader.election.enable",
-              "a replica that may lack acknowledged records is elected only on an operator's instruction"),
+              "a replica that may lack acknowledged records is elected only by 'quorumlog recover', or if an operator has set partition.recovery.wait.ms"),
           REMOTE_STORAGE_ENABLED,
           REMOTE_COPY_DISABLED,
           REMOTE_DELETE_ON_DISABLE,

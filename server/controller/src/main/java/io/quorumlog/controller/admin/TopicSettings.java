@@ -94,7 +94,7 @@ public final class TopicSettings {
           PlacementConfig.DEFAULT.maxReplicaCount(),
           1,
           20_000_000,
-          "The most replicas that new partitions may bring a broker to. Each needs about 2 KB of heap.");
+          "The most replicas that new partitions may bring a broker to. Each needs about 3 kB of heap.");
   public static final Setting<Duration> REPAIR_DELAY =
       Setting.ofMillis(
           "replica.repair.delay.ms",
