@@ -85,7 +85,7 @@ These could be narrowed or removed. They are costs that were not paid.
 | An overdue log waits for the compaction of overdue logs of similar size | A job, and its memory, for each log. |
 | An index page that fails with EIO fails every log whose search reads it, and a segment of level 4 or earlier lacks the marks that isolate a damaged entry | A second copy of each index, and a rewrite of all segments at the upgrade. |
 | A damaged sole replica keeps its tombstones, and does not compact the records before the damage | The keys of the unreadable records. |
-| `safe-to-stop` takes an unfenced witness as reachable from every controller | A report of each standby's connections. |
+| `safe-to-stop` takes no lock | A lease in the metadata. It could not bind the stop, which is a signal outside the cluster and may follow the lease's end, and an abandoned lease would block other operators. |
 | A failed LeaveGroup is repeated only by the same coordinator, when a new classic member joins | Storing it, which is what has failed. |
 | Skipped WAL data is [restored](bugs/retained-wal-never-read-back.md) only by a restart, before any `recover` or later WAL loss | A replay into running logs. |
 | `rebalance` and `decommission` stop at the first move that exceeds a heap | The heap sizes in the admin API. |

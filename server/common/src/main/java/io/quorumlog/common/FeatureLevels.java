@@ -111,6 +111,9 @@ public final class FeatureLevels {
   /** A broker tells its peers when its memory for groups is full. */
   public static final int REPORTS_GROUP_CAPACITY = 9;
 
+  /** A controller's health report names the witnesses that are not connected to it. */
+  public static final int REPORTS_WITNESS_CONNECTIONS = 9;
+
   /** The lowest level whose metadata states a change or a state once for similar partitions. */
   public static final int GROUPS_PARTITIONS = 7;
 

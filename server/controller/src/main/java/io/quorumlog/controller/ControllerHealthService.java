@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.ProcessDescription;
 import io.quorumlog.controllerclient.message.HealthReport;
@@ -14,9 +15,9 @@ record ControllerHealthService(Voter voter, ProcessDescription process) {
       @Override
       public void handleFrame(ByteBuf frame) {
         if (HealthReport.Request.CODEC.decodeFully(frame).requiresSync()) {
-          voter.rewriteState(() -> sendReport(connection));
+          voter.rewriteState(() -> voter.listUnconnectedWitnesses(witnessIds -> sendReport(connection, witnessIds)));
         } else {
-          sendReport(connection);
+          sendReport(connection, List.of());
         }
       }
 
@@ -25,7 +26,7 @@ record ControllerHealthService(Voter voter, ProcessDescription process) {
     };
   }
 
-  private void sendReport(Connection connection) {
-    connection.sendMessage(HealthReport.CODEC, HealthReport.createForController(process));
+  private void sendReport(Connection connection, List<Integer> unconnectedWitnessIds) {
+    connection.sendMessage(HealthReport.CODEC, HealthReport.createForController(process, unconnectedWitnessIds));
   }
 }

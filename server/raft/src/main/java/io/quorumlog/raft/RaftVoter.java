@@ -92,6 +92,14 @@ public final class RaftVoter implements Voter {
   }
 
   @Override
+  public void listUnconnectedWitnesses(Consumer<List<Integer>> callback) {
+    raftLoop.execute(
+        () ->
+            member.listUnconnectedWitnesses(
+                witnessIds -> applicationLoop.execute(() -> callback.accept(witnessIds))));
+  }
+
+  @Override
   public void checkReadiness(Consumer<Boolean> callback) {
     queryMember(member::isReady, callback);
   }

@@ -54,6 +54,9 @@ public interface Voter {
   /** Makes one attempt to add or remove a voter, if this node leads {@code leaderEpoch}. */
   void changeVoters(int leaderEpoch, VoterChange change, Consumer<VoterChange.Result> callback);
 
+  /** Reports the witnesses that this voter could not ask for a vote now. */
+  void listUnconnectedWitnesses(Consumer<List<Integer>> callback);
+
   /** Reports the voters in this node's log, now and after each change. */
   void watchVoters(Consumer<SortedMap<Integer, Endpoint>> listener);
 

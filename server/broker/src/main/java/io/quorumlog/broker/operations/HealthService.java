@@ -1,5 +1,6 @@
 package io.quorumlog.broker.operations;
 
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.common.ProcessDescription;
@@ -76,7 +77,7 @@ final class HealthService {
                     StorageSettings.isDiskFull(usableBytes, minFreeBytes),
                     observer.canVote(),
                     process,
-                    replicas.getCatchUpProgress())),
+                    replicas.getCatchUpProgress(), List.of())),
         _ -> connection.close());
   }
 }

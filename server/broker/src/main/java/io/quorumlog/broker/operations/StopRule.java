@@ -129,10 +129,25 @@ record StopRule(
             .toList();
     boolean needsWitnesses =
         remainingIds.size() <= majorityCount && majorityCount < voterIds.size();
-    return needsWitnesses && !witnessIds.isEmpty() && 2 * votingIds.size() <= witnessIds.size()
-        ? "a bare majority of the controllers would remain, which needs most of the witness brokers %s, and only %s would be up and able to store a vote"
-            .formatted(witnessIds, votingIds)
-        : null;
+    if (!needsWitnesses || witnessIds.isEmpty()) {
+      return null;
+    }
+    if (2 * votingIds.size() <= witnessIds.size()) {
+      return "a bare majority of the controllers would remain, which needs most of the witness brokers %s, and only %s would be up and able to store a vote"
+          .formatted(witnessIds, votingIds);
+    }
+    // One suffices, because a leader that lacks the witnesses yields to a voter that has them.
+    return remainingIds.stream()
+            .anyMatch(voterId -> 2 * countConnected(voterId, votingIds) > witnessIds.size())
+        ? null
+        : "a bare majority of the controllers would remain, and none of %s would be connected to most of the witness brokers %s"
+            .formatted(remainingIds, witnessIds);
+  }
+
+  private long countConnected(int voterId, List<Integer> witnessIds) {
+    List<Integer> unconnectedIds =
+        Objects.requireNonNull(reports.get(voterId)).unconnectedWitnessIds();
+    return witnessIds.stream().filter(id -> !unconnectedIds.contains(id)).count();
   }
 
   static Set<Integer> listCaughtUpVoters(QuorumDescription quorum) {

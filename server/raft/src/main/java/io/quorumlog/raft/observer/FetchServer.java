@@ -1,5 +1,6 @@
 package io.quorumlog.raft.observer;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -178,13 +179,27 @@ public final class FetchServer implements CommitListener {
     loop.execute(
         () -> {
           for (Session session : sessions) {
-            if (witnessIds.contains(session.observerId)
-                && session.isSameCluster()
-                && session.connection.isWritable()) {
+            if (witnessIds.contains(session.observerId) && acceptsWitnessRequest(session)) {
               session.sendMessage(request);
             }
           }
         });
+  }
+
+  /** Reports on this server's loop those of {@code witnessIds} that would get no request. */
+  public void selectUnconnected(List<Integer> witnessIds, Consumer<List<Integer>> callback) {
+    loop.execute(
+        () -> {
+          Set<Integer> unconnectedIds = new LinkedHashSet<>(witnessIds);
+          sessions.stream()
+              .filter(FetchServer::acceptsWitnessRequest)
+              .forEach(session -> unconnectedIds.remove(session.observerId));
+          callback.accept(List.copyOf(unconnectedIds));
+        });
+  }
+
+  private static boolean acceptsWitnessRequest(Session session) {
+    return session.isSameCluster() && session.connection.isWritable();
   }
 
   private Session openSession(Connection connection) {

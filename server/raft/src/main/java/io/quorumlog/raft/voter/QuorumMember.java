@@ -171,6 +171,11 @@ public final class QuorumMember {
         || genesisGuard.isWaitingForFirstBroker();
   }
 
+  /** Calls {@code callback} on the loop of the {@link FetchServer}. */
+  public void listUnconnectedWitnesses(Consumer<List<Integer>> callback) {
+    fetchServer.selectUnconnected(describeQuorum().witnessIds(), callback);
+  }
+
   public void rewriteState(Runnable callback) {
     log.rewriteState();
     log.runAfterStateSync(callback);

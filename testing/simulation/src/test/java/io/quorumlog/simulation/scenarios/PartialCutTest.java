@@ -239,6 +239,21 @@ class PartialCutTest {
   }
 
   @Test
+  void refusesStopOfOnlyControllerThatReachesWitnesses() {
+    List<SimulatedMachine> controllers = listControllersActiveFirst();
+    controllers.getLast().losePower();
+    scenario.runForMillis(5000);
+    assertThat(StopChecks.findUnsafeReasons(scenario, 3, active.getId())).isEmpty();
+
+    // The queried broker keeps its links, because it probes the controllers.
+    cutLinks(Cut.REJECT, controllers.subList(1, 4), listBrokers(1, 2, 4, 5, 6, 7, 8, 9, 10, 11, 12));
+    scenario.runForMillis(1000);
+
+    assertThat(StopChecks.findUnsafeReasons(scenario, 3, active.getId()))
+        .anyMatch(reason -> reason.contains("connected to most of the witness brokers"));
+  }
+
+  @Test
   @ExpectedToFail("neither remaining replica can learn of the smaller ISR")
   void staysWritableAfterStopOfOnlyReplicaThatReachesControllers() {
     var partition = scenario.cluster.createPartition("payments", List.of(1, 8, 2));
