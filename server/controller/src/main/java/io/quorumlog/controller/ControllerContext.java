@@ -1,5 +1,6 @@
 package io.quorumlog.controller;
 
+import java.util.Set;
 import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.liveness.LivenessMonitor;
@@ -12,6 +13,7 @@ import io.quorumlog.runtime.NodeRuntime;
 /**
  * The parts of a controller that persist across its leader epochs.
  *
+ * @param voterIds the voters in this node's log, which {@code loop} keeps current
  * @param isStopConfirmed whether its data directory has the {@link
  *     StoredLevels#STOP_CONFIRMATION_FILE_NAME}
  */
@@ -20,6 +22,7 @@ record ControllerContext(
     EventLoop loop,
     ControllerConfig config,
     Voter voter,
+    Set<Integer> voterIds,
     MetadataView committed,
     PartitionTracker tracker,
     PartitionChangeLog changeLog,

@@ -1,5 +1,7 @@
 package io.quorumlog.controller;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.ProcessDescription;
@@ -117,8 +119,11 @@ public final class ControllerNode implements Node {
             loop,
             new CommitNotifier(loader, () -> leadership),
             new LeaderEvents());
+    Set<Integer> voterIds = new HashSet<>();
     voter.watchVoters(
         voters -> {
+          voterIds.clear();
+          voterIds.addAll(voters.keySet());
           liveness.setVoters(voters);
           heaps.setVoterIds(voters.keySet());
         });
@@ -128,6 +133,7 @@ public final class ControllerNode implements Node {
             loop,
             config,
             voter,
+            voterIds,
             loader,
             new PartitionTracker(),
             new PartitionChangeLog(loop.createWorker("change-log")),

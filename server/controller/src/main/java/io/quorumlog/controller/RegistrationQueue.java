@@ -36,6 +36,12 @@ final class RegistrationQueue {
   }
 
   void addRequest(Register registration, Consumer<ControllerResponse> responder) {
+    int brokerId = registration.brokerId();
+    // The broker's controller.quorum.voters may lack a controller that was added later.
+    if (context.voterIds().contains(brokerId) && pipeline.getImage().getBroker(brokerId) == null) {
+      responder.accept(new ControllerResponse.Rejected("it is the id of a controller"));
+      return;
+    }
     requests.add(new Request(registration, responder));
     decideRequests();
   }

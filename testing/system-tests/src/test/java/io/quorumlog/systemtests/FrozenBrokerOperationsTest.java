@@ -125,6 +125,30 @@ class FrozenBrokerOperationsTest {
     }
   }
 
+  /** The admin client chooses another broker only after a disconnect. */
+  @Test
+  void disconnectsCommandFromBrokerThatReachesNoController() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 1, SETTINGS);
+        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
+      admin.describeCluster().nodes().get();
+      cluster.killNode(9001);
+      double initialCount = countClosedConnections(admin);
+
+      for (int index = 0; index < 4; index++) {
+        assertThat(admin.describeCluster().nodes().get()).hasSize(1);
+      }
+
+      assertThat(countClosedConnections(admin)).isGreaterThanOrEqualTo(initialCount + 3);
+    }
+  }
+
+  private static double countClosedConnections(Admin admin) {
+    return admin.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals("connection-close-total"))
+        .mapToDouble(metric -> (double) metric.metricValue())
+        .sum();
+  }
+
   @Test
   void unregistersNoBrokerThatHasReplica() throws Exception {
     try (var cluster = TemporaryCluster.start(1, 2, SETTINGS);

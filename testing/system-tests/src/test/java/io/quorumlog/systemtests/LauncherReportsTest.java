@@ -1,5 +1,8 @@
 package io.quorumlog.systemtests;
 
+import io.quorumlog.node.config.PropertiesReader;
+import io.quorumlog.launcher.PropertiesFiles;
+import java.util.HashMap;
 import static io.quorumlog.systemtests.Commands.runQuorumlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +59,16 @@ class LauncherReportsTest {
       Files.move(original.getDataDirectory(9003), copy.getDataDirectory(9003));
       runQuorumlog("cluster", "start", "--dir", copy.path())
           .assertFailsWith("controllers [9003] have newer metadata");
+
+      // The broker's first disk lies outside the directory, and was not restored either.
+      Map<String, String> values = PropertiesReader.readValues(copy.getConfigFile(1));
+      Map<String, String> twoDiskValues = new HashMap<>(values);
+      twoDiskValues.put("log.dirs", original.getDataDirectory(1) + ",data");
+      PropertiesFiles.writeValues(copy.getConfigFile(1), twoDiskValues);
+      runQuorumlog("cluster", "start", "--dir", copy.path())
+          .assertFailsWith("controllers [9003] have newer metadata");
+      PropertiesFiles.writeValues(copy.getConfigFile(1), values);
+
       Directories.deleteRecursively(copy.getDataDirectory(9003));
       runQuorumlog("cluster", "start", "--dir", copy.path()).getSuccessfulOutput();
     } finally {

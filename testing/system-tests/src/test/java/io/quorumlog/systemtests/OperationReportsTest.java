@@ -1,5 +1,8 @@
 package io.quorumlog.systemtests;
 
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.common.TopicPartition;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,6 +98,52 @@ class OperationReportsTest {
                   .get("cordoned.log.dirs")
                   .value())
           .isEqualTo("*");
+    }
+  }
+
+  @Test
+  void replansMoveOffDecommissionedBrokerWhoseReceiverIsDown() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 4, Map.of("offsets.topic.num.partitions", "1", "offsets.topic.replication.factor", "1", "min.insync.replicas", "1"));
+        Admin admin = Clients.createAdmin(cluster)) {
+      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1))))).all().get();
+      cluster.killNode(4);
+      Clients.waitUntil("broker 4 is fenced", () -> !ClusterState.readState(admin).isRunning(4));
+      admin
+          .alterPartitionReassignments(
+              Map.of(
+                  new TopicPartition("orders", 0),
+                  Optional.of(new NewPartitionReassignment(List.of(4)))))
+          .all()
+          .get();
+
+      Commands.runQuorumlog(
+              "decommission", "--dir", cluster.getDirectory().path(), "--timeout=60", "--allow-fewer-racks", 1)
+          .getSuccessfulOutput();
+
+      assertThat(ClusterState.readState(admin).partitions().getLast().replicaIds())
+          .singleElement()
+          .isIn(2, 3);
+    }
+  }
+
+  @Test
+  void refusesBrokerWithIdOfControllerThatItsFileOmits(@TempDir Path directory) throws Exception {
+    try (var cluster = TemporaryCluster.start(3, 1, SETTINGS)) {
+      cluster.killNode(1);
+      Path file = cluster.getDirectory().getConfigFile(1);
+      Map<String, String> values = new TreeMap<>(PropertiesReader.readValues(file));
+      values.put("node.id", "9003");
+      values.put("log.dirs", directory.toString());
+      values.compute("controller.quorum.voters", (_, voters) -> voters.replaceAll(",9003@.*", ""));
+      PropertiesFiles.writeValues(file, values);
+
+      Commands.runProgram(
+              "",
+              List.of("timeout", "120", System.getProperty("quorumlog.launcher")),
+              "broker",
+              "--config",
+              file)
+          .assertFailsWith("node.id=9003: it is the id of a controller");
     }
   }
 

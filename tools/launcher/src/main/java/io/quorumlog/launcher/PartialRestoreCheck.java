@@ -61,8 +61,11 @@ final class PartialRestoreCheck {
     List<NodeEntry> brokers = directory.readManifest().listNodes(NodeRole.BROKER);
     long olderCount =
         brokers.stream()
-            .flatMap(broker -> readLogs(directory, List.of(broker)).values().stream())
-            .filter(log -> log.entries().getEndOffset() <= endOffset)
+            // A disk outside the cluster's directory is not restored with it.
+            .filter(
+                broker ->
+                    readLogs(directory, List.of(broker)).values().stream()
+                        .anyMatch(log -> log.entries().getEndOffset() <= endOffset))
             .count();
     return 2 * olderCount > brokers.size();
   }
@@ -71,8 +74,8 @@ final class PartialRestoreCheck {
   private static Map<Integer, StoredMetadataLog> readLogs(
       ClusterDirectory directory, List<NodeEntry> nodes) {
     Map<Integer, StoredMetadataLog> logsById = new TreeMap<>();
-    for (NodeEntry node : nodes) {
-      Path dataDirectory = directory.getFirstDataDirectory(node.id());
+    for (NodeEntry node : nodes.stream().flatMap(entry -> directory.listMembers(entry).stream()).toList()) {
+      Path dataDirectory = Path.of(node.dataDir());
       try {
         StoredMetadataLog log = StoredMetadataLog.readLog(new ReadOnlyDisk(dataDirectory));
         if (log.damage() == null && log.entries().getEndOffset() > 0) {

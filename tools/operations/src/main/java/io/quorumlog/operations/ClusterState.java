@@ -178,14 +178,15 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
   }
 
   /**
-   * A plan starts from the target of a move in progress. A move that waits for disk space is
-   * planned again from its original replicas, if the command is responsible for those.
+   * A plan starts from the target of a move in progress. A move that waits for disk space or
+   * for a broker that is down is planned again from its original replicas, if the command is responsible for those.
    */
   private List<Integer> selectInitialReplicas(
       Partition partition, DiskUsage usage, Set<Integer> excludedIds) {
     List<Integer> originalIds = partition.listOriginalIds();
     boolean isPlannedAgain =
-        !usage.listPausedReceiverIds(partition).isEmpty()
+        (!usage.listPausedReceiverIds(partition).isEmpty()
+                || !partition.addedIds().stream().allMatch(id -> isRunning(id) || partition.isrIds().contains(id)))
             && originalIds.size() == partition.targetIds().size()
             && (excludedIds.isEmpty()
                 ? originalIds.stream().allMatch(this::isRunning)

@@ -103,7 +103,19 @@ final class AdminForwarder {
 
   /** Like {@link #waitForCurrentMetadata(Consumer)}, for a callback that serves one request. */
   void waitForCurrentMetadata(RequestContext context, Consumer<Boolean> callback) {
-    waitForCurrentMetadata(context.containFailures(callback));
+    waitForCurrentMetadata(
+        context.containFailures(
+            current -> {
+              // The admin client prefers an open connection, and an operator's command needs a
+              // broker that reaches the controllers.
+              if (!current
+                  && context
+                      .getClientId()
+                      .equals(AdminRequest.ReassignPartitions.PLANNER_CLIENT_ID)) {
+                context.closeAfterResponse("no controller has confirmed this broker's metadata");
+              }
+              callback.accept(current);
+            }));
   }
 
   /** Forwards the items that convert, and reports one result for every item, in order. */

@@ -241,7 +241,9 @@ public final class OperationsQueryHandler {
           });
     }
 
+    /** The admin client would send its retries to this broker for as long as it is connected. */
     private void sendTimeout() {
+      context.closeAfterResponse("no active controller has answered this broker");
       sendError(Errors.REQUEST_TIMED_OUT, "No active controller answered within the timeout.");
     }
 
