@@ -85,7 +85,8 @@ final class FileReloader {
       reloadedSubjects.clear();
       node.node().handleConfigReload(settings);
     }
-    if (node.storeCredentials() instanceof S3Credentials storeCredentials) {
+    S3Credentials storeCredentials = node.storeCredentials();
+    if (storeCredentials != null) {
       runReload(
           runtime, "the keys of the object store", () -> storeCredentials.reloadKeys(settings));
     }

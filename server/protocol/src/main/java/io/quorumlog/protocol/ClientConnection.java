@@ -168,8 +168,9 @@ final class ClientConnection implements ConnectionHandler {
   /** Returns whether the client's quota admits {@code frame}. If not, reading is suspended. */
   private boolean admitOrThrottle(ByteBuf frame) {
     short apiKeyId = RequestOrder.getApiKeyId(frame);
-    if (session.inheritsThrottle(apiKeyId) && decoder.peekClientId(frame) instanceof String id) {
-      int throttleMillis = session.takeInheritedThrottleMillis(id, apiKeyId);
+    String newClientId = session.inheritsThrottle(apiKeyId) ? decoder.peekClientId(frame) : null;
+    if (newClientId != null) {
+      int throttleMillis = session.takeInheritedThrottleMillis(newClientId, apiKeyId);
       if (throttleMillis > 0) {
         suspendReadingFor(throttleMillis);
         return false;

@@ -366,7 +366,8 @@ final class AdminForwarder {
             if (decoded.throttleMillis() > 0) {
               runtime.countEvent("security.mutation_throttled");
               context.throttleConnection(decoded.throttleMillis());
-              if (request.quota() instanceof MutationQuota quota
+              MutationQuota quota = request.quota();
+              if (quota != null
                   && quota.mode() == MutationQuota.Mode.PERMISSIVE) {
                 context
                     .getSession()
