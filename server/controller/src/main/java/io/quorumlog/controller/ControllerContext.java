@@ -1,6 +1,5 @@
 package io.quorumlog.controller;
 
-import java.util.Set;
 import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.controller.leadership.PartitionTracker;
 import io.quorumlog.controller.liveness.LivenessMonitor;
@@ -9,6 +8,7 @@ import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.raft.Voter;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
+import java.util.Set;
 
 /**
  * The parts of a controller that persist across its leader epochs.

@@ -1,7 +1,5 @@
 package io.quorumlog.controller;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.NodeEvent;
 import io.quorumlog.common.ProcessDescription;
@@ -41,9 +39,11 @@ import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.Service;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -12,15 +12,23 @@ import io.quorumlog.operations.Decommission;
 import io.quorumlog.operations.Progress;
 import io.quorumlog.operations.RollingRestart;
 import io.quorumlog.operations.StopCheck;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeConfigsResult;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
@@ -139,6 +147,38 @@ class FrozenBrokerOperationsTest {
       }
 
       assertThat(countClosedConnections(admin)).isGreaterThanOrEqualTo(initialCount + 3);
+    }
+  }
+
+  @Test
+  void repeatsTopicDescriptionThatCutOffBrokerCouldNotConfirm() throws Exception {
+    try (var cluster = TemporaryCluster.start(1, 4, SETTINGS);
+        Admin admin = ConnectionOptions.connectTo(cluster.getBootstrapServers())) {
+      admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1))))).all().get();
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, "orders");
+      var hasFailed = new AtomicBoolean();
+      InvocationHandler failFirstDescription =
+          (_, method, arguments) -> {
+            Object result = method.invoke(admin, arguments);
+            if (result instanceof DescribeConfigsResult described
+                && described.values().containsKey(topic)
+                && !hasFailed.getAndSet(true)) {
+              var failure = new KafkaFutureImpl<Config>();
+              failure.completeExceptionally(Errors.REQUEST_TIMED_OUT.exception());
+              Map<ConfigResource, KafkaFuture<Config>> futures = new HashMap<>(described.values());
+              futures.put(topic, failure);
+              return new DescribeConfigsResult(futures) {};
+            }
+            return result;
+          };
+      var failingAdmin =
+          (Admin)
+              Proxy.newProxyInstance(
+                  Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, failFirstDescription);
+
+      assertThat(new Decommission(failingAdmin, Set.of(1), 0.1, true).planMoves().partitions())
+          .anyMatch(move -> move.topic().equals("orders"));
+      assertThat(hasFailed).isTrue();
     }
   }
 

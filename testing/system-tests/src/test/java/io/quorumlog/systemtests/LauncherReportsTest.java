@@ -1,8 +1,5 @@
 package io.quorumlog.systemtests;
 
-import io.quorumlog.node.config.PropertiesReader;
-import io.quorumlog.launcher.PropertiesFiles;
-import java.util.HashMap;
 import static io.quorumlog.systemtests.Commands.runQuorumlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,14 +9,17 @@ import io.quorumlog.launcher.ClusterProcesses;
 import io.quorumlog.launcher.ClusterSecrets;
 import io.quorumlog.launcher.Directories;
 import io.quorumlog.launcher.FreePorts;
+import io.quorumlog.launcher.PropertiesFiles;
 import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.TemporaryCluster;
+import io.quorumlog.node.config.PropertiesReader;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

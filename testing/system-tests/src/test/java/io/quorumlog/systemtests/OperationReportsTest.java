@@ -1,8 +1,5 @@
 package io.quorumlog.systemtests;
 
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import org.apache.kafka.common.TopicPartition;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,14 +25,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -103,7 +103,17 @@ class OperationReportsTest {
 
   @Test
   void replansMoveOffDecommissionedBrokerWhoseReceiverIsDown() throws Exception {
-    try (var cluster = TemporaryCluster.start(1, 4, Map.of("offsets.topic.num.partitions", "1", "offsets.topic.replication.factor", "1", "min.insync.replicas", "1"));
+    try (var cluster =
+            TemporaryCluster.start(
+                1,
+                4,
+                Map.of(
+                    "offsets.topic.num.partitions",
+                    "1",
+                    "offsets.topic.replication.factor",
+                    "1",
+                    "min.insync.replicas",
+                    "1"));
         Admin admin = Clients.createAdmin(cluster)) {
       admin.createTopics(List.of(new NewTopic("orders", Map.of(0, List.of(1))))).all().get();
       cluster.killNode(4);
@@ -117,7 +127,12 @@ class OperationReportsTest {
           .get();
 
       Commands.runQuorumlog(
-              "decommission", "--dir", cluster.getDirectory().path(), "--timeout=60", "--allow-fewer-racks", 1)
+              "decommission",
+              "--dir",
+              cluster.getDirectory().path(),
+              "--timeout=60",
+              "--allow-fewer-racks",
+              1)
           .getSuccessfulOutput();
 
       assertThat(ClusterState.readState(admin).partitions().getLast().replicaIds())

@@ -74,7 +74,8 @@ final class PartialRestoreCheck {
   private static Map<Integer, StoredMetadataLog> readLogs(
       ClusterDirectory directory, List<NodeEntry> nodes) {
     Map<Integer, StoredMetadataLog> logsById = new TreeMap<>();
-    for (NodeEntry node : nodes.stream().flatMap(entry -> directory.listMembers(entry).stream()).toList()) {
+    for (NodeEntry node :
+        nodes.stream().flatMap(entry -> directory.listMembers(entry).stream()).toList()) {
       Path dataDirectory = Path.of(node.dataDir());
       try {
         StoredMetadataLog log = StoredMetadataLog.readLog(new ReadOnlyDisk(dataDirectory));

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -40,6 +41,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +118,7 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
     Map<String, Integer> minIsrs = new HashMap<>();
     for (List<ConfigResource> batch : RequestBatches.splitItems(topics)) {
       for (var topic : admin.describeConfigs(batch).values().entrySet()) {
-        AdminCalls.findTopicResult("describe topic " + topic.getKey().name(), topic.getValue())
+        findTopicConfig(admin, topic.getKey(), topic.getValue())
             .ifPresent(
                 config ->
                     minIsrs.put(
@@ -128,6 +130,22 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
       }
     }
     return minIsrs;
+  }
+
+  /** A cut-off broker that lacks the topic answers with a timeout, and then disconnects. */
+  private static Optional<Config> findTopicConfig(
+      Admin admin, ConfigResource topic, KafkaFuture<Config> firstAttempt)
+      throws InterruptedException {
+    String action = "describe topic " + topic.name();
+    try {
+      return AdminCalls.findTopicResult(action, firstAttempt);
+    } catch (StartupException e) {
+      if (!AdminCalls.isCausedBy(e, TimeoutException.class)) {
+        throw e;
+      }
+    }
+    return AdminCalls.findTopicResult(
+        action, Objects.requireNonNull(admin.describeConfigs(List.of(topic)).values().get(topic)));
   }
 
   static ConfigResource getBrokerResource(int brokerId) {
@@ -178,15 +196,17 @@ public record ClusterState(NavigableMap<Integer, Node> brokersById, List<Partiti
   }
 
   /**
-   * A plan starts from the target of a move in progress. A move that waits for disk space or
-   * for a broker that is down is planned again from its original replicas, if the command is responsible for those.
+   * A plan starts from the target of a move in progress. A move that waits for disk space or for a
+   * broker that is down is planned again from its original replicas, if the command is responsible
+   * for those.
    */
   private List<Integer> selectInitialReplicas(
       Partition partition, DiskUsage usage, Set<Integer> excludedIds) {
     List<Integer> originalIds = partition.listOriginalIds();
     boolean isPlannedAgain =
         (!usage.listPausedReceiverIds(partition).isEmpty()
-                || !partition.addedIds().stream().allMatch(id -> isRunning(id) || partition.isrIds().contains(id)))
+                || !partition.addedIds().stream()
+                    .allMatch(id -> isRunning(id) || partition.isrIds().contains(id)))
             && originalIds.size() == partition.targetIds().size()
             && (excludedIds.isEmpty()
                 ? originalIds.stream().allMatch(this::isRunning)

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.admin;
 
-import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.controllerclient.ControllerSession;
 import io.quorumlog.metadata.ClusterImage;
@@ -11,6 +10,7 @@ import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.protocol.ResponseWorker;
 import io.quorumlog.protocol.admin.AdminRequest;
 import io.quorumlog.protocol.admin.AdminResponse;
+import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.protocol.admin.TopicResult;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
@@ -367,8 +367,7 @@ final class AdminForwarder {
               runtime.countEvent("security.mutation_throttled");
               context.throttleConnection(decoded.throttleMillis());
               MutationQuota quota = request.quota();
-              if (quota != null
-                  && quota.mode() == MutationQuota.Mode.PERMISSIVE) {
+              if (quota != null && quota.mode() == MutationQuota.Mode.PERMISSIVE) {
                 context
                     .getSession()
                     .recordMutationThrottle(context.getClientId(), decoded.throttleMillis());

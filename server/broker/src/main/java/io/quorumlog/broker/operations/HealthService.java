@@ -1,6 +1,5 @@
 package io.quorumlog.broker.operations;
 
-import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.broker.request.BrokerServices;
 import io.quorumlog.common.ProcessDescription;
@@ -13,6 +12,7 @@ import io.quorumlog.runtime.ConnectionHandler;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.Worker;
 import io.quorumlog.storage.StorageSettings;
+import java.util.List;
 
 /** Answers each {@link HealthProbe}. A broker that fails a step gives no answer. */
 final class HealthService {
@@ -77,7 +77,8 @@ final class HealthService {
                     StorageSettings.isDiskFull(usableBytes, minFreeBytes),
                     observer.canVote(),
                     process,
-                    replicas.getCatchUpProgress(), List.of())),
+                    replicas.getCatchUpProgress(),
+                    List.of())),
         _ -> connection.close());
   }
 }

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.security;
 
-import org.apache.kafka.common.protocol.ApiKeys;
 import io.quorumlog.metadata.ClientQuota;
 import io.quorumlog.metadata.ClientQuota.Kind;
 import io.quorumlog.metadata.PrincipalAcls;
@@ -13,6 +12,7 @@ import io.quorumlog.runtime.Connection;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package io.quorumlog.controllerclient.message;
 
-import java.util.List;
 import io.quorumlog.common.CatchUpProgress;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.ProcessDescription;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
+import java.util.List;
 
 /**
  * A node's answer on a {@code NODE_HEALTH} connection.
@@ -15,8 +15,8 @@ import io.quorumlog.common.wire.WireCodec;
  * @param refusesReplicatedBatches whether it would leave an ISR at the next write, for lack of
  *     space
  * @param canVote whether its vote as a witness counts
- * @param unconnectedWitnessIds the witnesses whose votes a controller cannot ask for, if the request
- *     {@linkplain Request#requiresSync requires a sync}
+ * @param unconnectedWitnessIds the witnesses whose votes a controller cannot ask for, if the
+ *     request {@linkplain Request#requiresSync requires a sync}
  */
 public record HealthReport(
     long brokerEpoch,
@@ -25,11 +25,14 @@ public record HealthReport(
     boolean canVote,
     ProcessDescription process,
     @Since(value = FeatureLevels.CATCH_UP_FEEDBACK, ignorable = true) CatchUpProgress catchUp,
-    @Since(value = FeatureLevels.REPORTS_WITNESS_CONNECTIONS, ignorable = true) List<Integer> unconnectedWitnessIds) {
+    @Since(value = FeatureLevels.REPORTS_WITNESS_CONNECTIONS, ignorable = true)
+        List<Integer> unconnectedWitnessIds) {
   public static final WireCodec<HealthReport> CODEC = WireCodec.forType(HealthReport.class);
 
-  public static HealthReport createForController(ProcessDescription process, List<Integer> unconnectedWitnessIds) {
-    return new HealthReport(0, false, false, false, process, CatchUpProgress.NONE, unconnectedWitnessIds);
+  public static HealthReport createForController(
+      ProcessDescription process, List<Integer> unconnectedWitnessIds) {
+    return new HealthReport(
+        0, false, false, false, process, CatchUpProgress.NONE, unconnectedWitnessIds);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.quorumlog.raft.observer;
 
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.MalformedMessageException;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -246,7 +246,8 @@ class PartialCutTest {
     assertThat(StopChecks.findUnsafeReasons(scenario, 3, active.getId())).isEmpty();
 
     // The queried broker keeps its links, because it probes the controllers.
-    cutLinks(Cut.REJECT, controllers.subList(1, 4), listBrokers(1, 2, 4, 5, 6, 7, 8, 9, 10, 11, 12));
+    cutLinks(
+        Cut.REJECT, controllers.subList(1, 4), listBrokers(1, 2, 4, 5, 6, 7, 8, 9, 10, 11, 12));
     scenario.runForMillis(1000);
 
     assertThat(StopChecks.findUnsafeReasons(scenario, 3, active.getId()))
