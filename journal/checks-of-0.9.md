@@ -67,5 +67,3 @@ Four older tests were weak or fragile.
 
 The review also found [a remaining scan of the tombstones](bugs/expiration-scanned-tombstones.md) and [intact disks that counted as rolled back](bugs/lost-history-counted-as-copy.md).
 `spec/committed-epoch.pml` and `spec/repeated-commit.pml` now model the marker's record of a reused epoch and the epoch increment of a checked commit. Both rules pass, and each of eight wrong variants fails.
-
-Read and not run: a start on a full disk deletes `incarnations`. If that process ends before it registers, the controller no longer learns that the disk is a copy, or the original of a registered copy.

@@ -14,3 +14,7 @@ But the next process wrote a new file at once. If it ended before its registrati
 **Cost.** If that process crashes between its registration and the write, it counts as having lost power.
 
 **Test.** `RecoveryProgressTest.electsIntactDisksThatLostTheirHistoriesBeforeUnregisteredProcesses`, with a full disk and with a flipped bit.
+
+**Still open.** A lost history also hides a real rollback. An original that returns after its confirmed copy, starts on a full disk and crashes before its registration, leads without the copy's acknowledged records
+(`CopiedDiskTest.electsNoOriginalAfterItsConfirmedCopyIfItFirstStartsOnAFullDisk`, expected to fail). By reading, so does one with a damaged file, and a copy goes unrecognized in the same way.
+No fix was tried. Space that is reserved for the file would end the case of the full disk, and make the deletion unnecessary.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replicas on brokers 1, 2 and 3 lose power, and return on copies of their disks. */
 class CopiedDiskTest {
@@ -78,6 +79,31 @@ class CopiedDiskTest {
     scenario.produceValues("third");
 
     restoreOriginals(originals);
+
+    scenario.assertStaysLeaderless();
+  }
+
+  @Test
+  @ExpectedToFail("a start on a full disk deletes the history that lacks the copy's process")
+  void electsNoOriginalAfterItsConfirmedCopyIfItFirstStartsOnAFullDisk() {
+    List<SimulatedDisk.Snapshot> originals =
+        restoreRecentImages(Copy.VOLUME, Scenario.createValues("second", 100));
+    recovery.confirmReplacedProcesses();
+    scenario.waitForIsr(1, 2, 3);
+    scenario.produceValues("third");
+    recovery.losePower(1, 2, 3);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      SimulatedDisk disk = scenario.getDisk(brokerId);
+      disk.restoreSnapshot(originals.get(brokerId - 1));
+      disk.setVolumeIds(List.of("volume"));
+      disk.setFull(true);
+      scenario.startBrokers(brokerId);
+      scenario.getMachine(brokerId).crash();
+      disk.setFull(false);
+    }
+
+    scenario.startStoppedNodes();
+    recovery.waitUntilServingClients(1, 2, 3);
 
     scenario.assertStaysLeaderless();
   }
