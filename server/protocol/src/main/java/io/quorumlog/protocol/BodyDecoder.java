@@ -24,6 +24,8 @@ final class BodyDecoder {
   /** The same for a large request, whose entries become results and a response all at once. */
   private static final long LARGE_REQUEST_FIELD_BYTES = 160;
 
+  private static final long FETCH_FIELD_BYTES = 40;
+
   private final int maxFieldCount;
   private final long maxHeapBytes;
   private final long fieldBytes;
@@ -74,6 +76,8 @@ final class BodyDecoder {
         switch (header.apiKey()) {
           // A member lists all its partitions and cannot split that list, which has no results.
           case CONSUMER_GROUP_HEARTBEAT -> FIELD_BYTES;
+          // No client splits a Fetch. A partition has about seven fields, and one session entry.
+          case FETCH -> Math.min(fieldBytes, FETCH_FIELD_BYTES);
           // Each result belongs to at least two fields, where a list of names or indexes has one.
           case INCREMENTAL_ALTER_CONFIGS, LIST_OFFSETS, OFFSET_COMMIT ->
               Math.max(FIELD_BYTES, fieldBytes / 2);
@@ -103,7 +107,13 @@ final class BodyDecoder {
                   .checkBody(input.duplicate().readerIndex(bodyIndex), fieldLimit));
     }
     message.read(reader, header.version());
-    return new Body(message, estimateHeapBytes(reader, bytesPerField));
+    long heapBytes = estimateHeapBytes(reader, bytesPerField);
+    if (header.apiKey() == ApiKeys.FETCH) {
+      // The full rate makes concurrent fetches wait for each other, as long as one of them fits.
+      heapBytes =
+          Math.max(heapBytes, Math.min(estimateHeapBytes(reader, fieldBytes), maxHeapBytes / 2));
+    }
+    return new Body(message, heapBytes);
   }
 
   private static long estimateHeapBytes(ByteBufReader reader, long bytesPerField) {

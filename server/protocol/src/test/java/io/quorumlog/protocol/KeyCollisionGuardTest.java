@@ -1,5 +1,7 @@
 package io.quorumlog.protocol;
 
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,6 +92,25 @@ class KeyCollisionGuardTest {
 
     assertThat(body.message()).isEqualTo(expected);
     assertThat(body.heapBytes()).isEqualTo(160L * reader.getFieldCount() + reader.getCopiedBytes());
+  }
+
+  /** A broker of 512 MiB admits that many partitions, and has 8 MiB for its clients. */
+  @Test
+  void fitsFetchOfAllPartitionsIntoSmallestClientMemory() {
+    var topic = new FetchRequestData.FetchTopic().setTopicId(Uuid.randomUuid());
+    for (int index = 0; index < 26_000; index++) {
+      topic.partitions().add(new FetchRequestData.FetchPartition().setPartition(index));
+    }
+
+    short version = ApiKeys.FETCH.latestVersion();
+
+    BodyDecoder.Body body =
+        BodyDecoder.createForWorker(Integer.MAX_VALUE, 8 << 20)
+            .decodeBody(
+                new RequestHeader(ApiKeys.FETCH, version, 0, "", /* isBareToken= */ false),
+                encodeBody(new FetchRequestData().setTopics(List.of(topic)), version));
+
+    assertThat(body.heapBytes()).isBetween(26_000L * 200, 8L << 20);
   }
 
   private static BodyDecoder.Body decodeOnWorker(ApiMessage request, short version) {
