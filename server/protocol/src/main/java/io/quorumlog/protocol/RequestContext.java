@@ -6,6 +6,7 @@ import io.quorumlog.runtime.CompositeOutput;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -160,6 +161,24 @@ public interface RequestContext {
    * long wait does not keep its memory. The call may come from inside another request's completion.
    */
   default void setDisconnectListener(Runnable listener) {}
+
+  /**
+   * Returns a callback for a wait that cannot be cancelled. It calls {@code callback} at most once,
+   * with false if the connection closes first, and then no longer refers to it or to the request's
+   * body.
+   */
+  default Consumer<Boolean> failWaitAtDisconnect(Consumer<Boolean> callback) {
+    var pendingCallback = new AtomicReference<@Nullable Consumer<Boolean>>(callback);
+    Consumer<Boolean> completion =
+        result -> {
+          Consumer<Boolean> pending = pendingCallback.getAndSet(null);
+          if (pending != null) {
+            runContained(() -> pending.accept(result));
+          }
+        };
+    setDisconnectListener(() -> completion.accept(false));
+    return completion;
+  }
 
   /**
    * Returns whether the client has disconnected, and has sent requests that wait for this one. They

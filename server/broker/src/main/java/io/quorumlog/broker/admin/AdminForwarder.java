@@ -202,22 +202,23 @@ final class AdminForwarder {
    */
   void runWithCurrentMetadata(
       RequestContext context, long deadlineNanos, Runnable onTimeout, Runnable action) {
+    Consumer<Boolean> completion =
+        context.failWaitAtDisconnect(
+            isCurrent -> {
+              if (!context.isConnected()) {
+                runtime.countEvent("admin.abandoned_request_dropped");
+                onTimeout.run();
+              } else if (!isCurrent) {
+                runtime.countEvent("admin.request_timed_out");
+                onTimeout.run();
+              } else {
+                action.run();
+              }
+            });
     session.sendAdminRequest(
         AdminRequest.CODEC.encodeToBytes(new AdminRequest.Synchronize()),
         getRemainingNanos(deadlineNanos),
-        response ->
-            context.runContained(
-                () -> {
-                  if (response == null) {
-                    runtime.countEvent("admin.request_timed_out");
-                    onTimeout.run();
-                  } else if (!context.isConnected()) {
-                    runtime.countEvent("admin.abandoned_request_dropped");
-                    onTimeout.run();
-                  } else {
-                    action.run();
-                  }
-                }));
+        response -> completion.accept(response != null));
   }
 
   /** Returns 0 for a topic that the local image lacks. */

@@ -187,7 +187,7 @@ public final class ApiAuthorization {
           short version = context.getApiVersion();
           barrier.waitForCurrentRights(
               request,
-              context.containFailures(
+              context.failWaitAtDisconnect(
                   isCurrent -> {
                     if (!context.isConnected()) {
                       // The deletion of the client's credential may have closed it.

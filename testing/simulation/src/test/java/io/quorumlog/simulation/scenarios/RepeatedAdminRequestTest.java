@@ -108,6 +108,17 @@ class RepeatedAdminRequestTest {
     assertThat(scenario.cluster.getImage().getTopic("abandoned")).isNull();
   }
 
+  @Test
+  void endsRequestAtDisconnectWhileNoControllerIsActive() {
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    var requests = new AdminRequests(scenario.cluster.createClient(Duration.ofMillis(300)), 5);
+
+    scenario.<Outcome<String>>startOperation(callback -> requests.deleteTopic("absent", callback));
+    scenario.runForMillis(500);
+
+    assertThat(scenario.getEventCount("admin.abandoned_request_dropped")).isOne();
+  }
+
   private void injectFault(ControllerFault fault) {
     switch (fault) {
       case NONE -> {}
