@@ -60,6 +60,7 @@ A model-run review that had written none of these tests read what they lost betw
 Four older tests were weak or fragile.
 
 - **`SlowDiskOperator`** now acts only outside the faults, and only if over a quarter of the slow broker's heartbeats exceed the limit. It reads the broker's own measurement, so it cannot show a wrong one. Slow brokers are rare in seeded runs: 2 in 400 seeds, of which one got a new disk.
+  **Open:** at 28953d8ea, `bin/simulate --seed 253` now fails, alone among 500. A broker with a slow disk needs 64 s for its controlled shutdown, and syncs 38 times a second throughout, presumably for a running checkpoint. With a new disk for every slow broker, as before, it passes.
 - **`CatchUpTest`** passed its three copy-rate cases by luck: on 50 seeds they failed 69 times. A trace showed that the window was right. Rotations of 64 KiB WAL files stalled the copy for up to 100 ms, and capped its rate near three times the minimum, which was also the test's limit.
   That would explain the earlier result of 0.36. With one WAL file for the copy, 100 seeds pass, with one limit tightened to a quarter, and so does the rebuild's case. In 1 of 100 seeds, a restarted follower joins 95 of 100 partitions before the others, which was not diagnosed.
 - **`SeededInputTest`**, `target=metadata, seed=0`, fails on the parent of 930b74bd with "handovers needs feature level 6, but is encoded at level=5", and passes on that commit.
