@@ -18,3 +18,15 @@ Not settled:
 - Members got `onPartitionsLost` three times in 30 rounds of protocol changes. That test was not kept, and the case was not run again.
 - A Java 2.8.2 producer with `delivery.timeout.ms=1200` stored records twice in one fault run (22 violations, of which the 10 printed were duplicates), and 4.4.0 did not. No record of that
   partition was refused at that time. The suspected cause is that this version raises its epoch when an error arrives for a batch that has already expired ([KAFKA-14397](https://github.com/apache/kafka/pull/12922)). It was not traced.
+
+## Stuck transactional clients, compared with Kafka 4.4.0
+
+One model-run test on each system, with three brokers.
+
+| Client and event | Quorumlog | Kafka |
+|---|---|---|
+| kafka-python 2.3.0; its coordinator is killed between two transactions | Blocked after 25 s | The same |
+| Java 4.4's `listTransactions` every 50 ms; a broker is killed and restarted | "Unexpected key set" once in 575 calls | Twice in 424 |
+| Java 3.9.1; a batch times out in `commitTransaction` while its sole replica is paused | Aborts, and commits three more | The same |
+
+The last run did not reproduce the reused sequence, so that defect remains uncompared.

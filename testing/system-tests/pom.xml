@@ -151,6 +151,11 @@
                   <artifactId>kafka-clients</artifactId>
                   <version>2.8.2</version>
                 </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-clients</artifactId>
+                  <version>2.2.2</version>
+                </artifactItem>
               </artifactItems>
             </configuration>
           </execution>

@@ -27,7 +27,8 @@ def print_partitions(event, partitions):
 
 
 def print_record(value, position):
-    print(f"Partition:{position.partition}\tOffset:{position.offset}\t{value}", flush=True)
+    # One write, because the callback of a completed send runs on the caller's thread.
+    print(f"Partition:{position.partition}\tOffset:{position.offset}\t{value}\n", end="", flush=True)
 
 
 def produce_records(topic, settings):

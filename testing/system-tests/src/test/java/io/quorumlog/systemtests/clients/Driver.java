@@ -15,10 +15,13 @@ enum Driver {
   JAVA_4,
   JAVA_3,
   JAVA_2,
+  /** Precedes the software name in ApiVersions. */
+  JAVA_2_2,
   CONSOLE_TOOLS,
   CONFLUENT_KAFKA,
   KCAT,
   KAFKA_PYTHON,
+  AIOKAFKA,
   KAFKAJS,
   SARAMA;
 
@@ -29,7 +32,8 @@ enum Driver {
   boolean isAvailable() {
     return System.getenv("CI") != null
         || switch (this) {
-          case JAVA_4, JAVA_3, JAVA_2, CONSOLE_TOOLS -> true;
+          case JAVA_4, JAVA_3, JAVA_2, JAVA_2_2, CONSOLE_TOOLS -> true;
+          case AIOKAFKA -> Files.exists(INSTALL_DIRECTORY.resolve("aiokafka/packages"));
           // The installation ends with this file.
           case CONFLUENT_KAFKA, KCAT, KAFKA_PYTHON, KAFKAJS, SARAMA ->
               Files.exists(INSTALL_DIRECTORY.resolve("sarama-driver"));
@@ -166,6 +170,11 @@ enum Driver {
           case JAVA_4 -> createJavaCommand(JavaDriver.class.getName());
           case JAVA_3 -> createOldJavaCommand("3.9.1", JavaDriver.class);
           case JAVA_2 -> createOldJavaCommand("2.8.2", JavaDriver.class);
+          case JAVA_2_2 -> createOldJavaCommand("2.2.2", JavaDriver.class);
+          case AIOKAFKA ->
+              List.of(
+                  INSTALL_DIRECTORY.resolve("aiokafka/bin/python").toString(),
+                  "clients/aiokafka_driver.py");
           case CONFLUENT_KAFKA -> List.of(python, "clients/confluent_kafka_driver.py");
           case KAFKA_PYTHON -> List.of(python, "clients/kafka_python_driver.py");
           case KAFKAJS -> createNodeCommand("clients/kafkajs_driver.js");

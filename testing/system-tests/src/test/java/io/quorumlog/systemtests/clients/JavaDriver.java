@@ -26,7 +26,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * Drives a Java client as {@code clients/README.md} describes. It uses only methods that version
- * 2.8 has.
+ * 2.2 has, or 2.8 for {@code copy}.
  */
 public final class JavaDriver {
   private JavaDriver() {}
@@ -74,7 +74,6 @@ public final class JavaDriver {
     }
   }
 
-  @SuppressWarnings("removal") // No other way names a group without a consumer in all versions.
   private static void produceTransactions(String topic, Properties settings, BufferedReader input)
       throws Exception {
     try (var producer =
@@ -84,10 +83,7 @@ public final class JavaDriver {
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         String[] fields = line.split("\t", 2);
         if (fields[0].equals("commit")) {
-          producer.sendOffsetsToTransaction(
-              Map.of(
-                  new TopicPartition(topic, 0), new OffsetAndMetadata(Long.parseLong(fields[1]))),
-              new ConsumerGroupMetadata(topic));
+          sendOffset(producer, topic, Long.parseLong(fields[1]));
           Thread.sleep(2000);
           producer.commitTransaction();
           System.out.println("Committed:" + fields[1]);
@@ -97,6 +93,20 @@ public final class JavaDriver {
           printRecord(metadata.partition(), metadata.offset(), fields[1]);
         }
       }
+    }
+  }
+
+  /** Version 2.2 has only the method with a group id, and 4.4 only the one with its metadata. */
+  @SuppressWarnings("removal") // No other way names a group without a consumer.
+  private static void sendOffset(KafkaProducer<String, String> producer, String topic, long offset)
+      throws ReflectiveOperationException {
+    var offsets = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset));
+    try {
+      KafkaProducer.class
+          .getMethod("sendOffsetsToTransaction", Map.class, String.class)
+          .invoke(producer, offsets, topic);
+    } catch (NoSuchMethodException _) {
+      producer.sendOffsetsToTransaction(offsets, new ConsumerGroupMetadata(topic));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.quorumlog.systemtests.clients;
 
+import io.quorumlog.systemtests.clients.ClientPair.Promise;
+import java.util.stream.Stream;
+import java.util.EnumSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
@@ -25,7 +28,16 @@ class PlannedChangesTest {
   private static final int BROKER_COUNT = 3;
 
   static final List<Profile> PROFILES =
-      ClientMatrixTest.PROFILES.stream()
+      Stream.concat(
+              ClientMatrixTest.PROFILES.stream(),
+              Stream.of(
+                  new Profile(
+                      "java-2-2",
+                      Driver.JAVA_2_2,
+                      "enable.idempotence=true",
+                      "",
+                      EnumSet.allOf(Promise.class)),
+                  new Profile("aiokafka", Driver.AIOKAFKA, "", "", EnumSet.allOf(Promise.class))))
           .filter(profile -> profile.driver() != Driver.CONSOLE_TOOLS)
           .toList();
 

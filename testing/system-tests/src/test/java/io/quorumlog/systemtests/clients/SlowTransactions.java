@@ -29,7 +29,7 @@ final class SlowTransactions implements Workload {
       throws Exception {
     this.cluster = cluster;
     this.name = name;
-    sendsOffsets = driver != Driver.KAFKA_PYTHON;
+    sendsOffsets = driver != Driver.KAFKA_PYTHON && driver != Driver.AIOKAFKA;
     Clients.createTopic(cluster, name, Topics.PARTITION_COUNT);
     producer = driver.startTransactor(cluster.getBootstrapServers(), name, settings);
   }
