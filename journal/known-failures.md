@@ -57,7 +57,7 @@ because the failure lies within it.
 | Source | Failure | Behavior here | Test |
 |---|---|---|---|
 | KIP-343; Redpanda's `handlers/metadata.cc` | An isolated leader refuses writes but tells clients that it leads, so they loop. | It closes a connection that asks for metadata. | `ClientRecoveryTest.stopsNamingItselfAsLeaderWhileIsolated` |
-| KAFKA-12257, KAFKA-13488 | A recreated topic starts at a lower leader epoch, and running clients discard its metadata as stale. | It has a new topic id. | `RecreatedTopicTest.runningClientsFollowTopicWhoseLeaderEpochStartsAgain` (system-tests) |
+| KAFKA-12257, KAFKA-13488 | A recreated topic starts at a lower leader epoch, and running clients discard its metadata as stale. | It has a new topic id, and from level 9 higher leader epochs. | `RecreatedTopicTest.runningClientsFollowRecreatedTopicFromItsStart` (system-tests) |
 | Redpanda issues 3038, 3039 (Jepsen, Redpanda 21.10.1) | A new leader does not recognize a retried batch, and the client writes a duplicate. | Every replica knows each producer's last five batches, also after a restart. | `ClientRecoveryTest.returnsOriginalOffsetsForRetriedBatches` |
 | KAFKA-15591 | A producer's first batch is refused and its second accepted, so the first can never be written. | An unknown producer starts at sequence 0, unless its retries show that it has no earlier batch. | `ClientRecoveryTest.refusesSecondBatchOfNewProducerUntilFirstIsStored` |
 | KAFKA-5600 | A new coordinator serves an offset from an early segment of its log. | It returns a retriable error until it has applied the whole log. | `ClientRecoveryTest.returnsOnlyLastCommittedOffsetWhileCoordinatorReplaysItsLog` |

@@ -1,19 +1,19 @@
 package io.quorumlog.systemtests.clients;
 
-import io.quorumlog.systemtests.clients.ClientPair.Promise;
-import java.util.stream.Stream;
-import java.util.EnumSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.systemtests.NodeHttp;
 import io.quorumlog.systemtests.clients.ClientPair.Profile;
+import io.quorumlog.systemtests.clients.ClientPair.Promise;
 import java.nio.file.Files;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
