@@ -99,7 +99,7 @@ public final class TopicConfigCatalog {
           "delete.retention.ms",
           Duration.ofDays(1).toMillis(),
           0,
-          "The least time for which compaction keeps a tombstone. Tombstones also stay while a replica is out of sync.");
+          "The least time for which compaction keeps a tombstone. Tombstones also stay while a replica is out of sync. As in Kafka, a partition's last record always stays.");
   private static final TopicConfigKey<Long> MIN_COMPACTION_LAG_MILLIS =
       defineLong("min.compaction.lag.ms", 0, 0, "The age below which a record is not compacted.");
   private static final TopicConfigKey<Long> MAX_COMPACTION_LAG_MILLIS =

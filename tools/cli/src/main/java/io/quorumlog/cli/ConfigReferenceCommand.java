@@ -105,7 +105,7 @@ final class ConfigReferenceCommand implements Runnable {
                    --add-config log.retention.ms=259200000,min.insync.replicas=2
 
         2. The cluster-wide key in the **controllers'** files, where `log.retention.hours` and `log.retention.minutes` work too.
-           A controller stores its values in the metadata log when it becomes active, so keep the files equal. Removing a key
+           A controller stores the values with which it has started when it becomes active, unless its file no longer has them. So change all files before you restart the first controller. Removing a key
            from the files changes nothing, so that an incomplete file cannot shorten the retention: write the old value instead.
         3. The default in the table.
 
