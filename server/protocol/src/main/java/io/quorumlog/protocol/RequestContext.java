@@ -176,7 +176,11 @@ public interface RequestContext {
             runContained(() -> pending.accept(result));
           }
         };
-    setDisconnectListener(() -> completion.accept(false));
+    if (isConnected()) {
+      setDisconnectListener(() -> completion.accept(false));
+    } else {
+      completion.accept(false);
+    }
     return completion;
   }
 
