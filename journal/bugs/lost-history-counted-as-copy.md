@@ -15,6 +15,6 @@ But the next process wrote a new file at once. If it ended before its registrati
 
 **Test.** `RecoveryProgressTest.electsIntactDisksThatLostTheirHistoriesBeforeUnregisteredProcesses`, with a full disk and with a flipped bit.
 
-**Still open.** A lost history also hides a real rollback. An original that returns after its confirmed copy, starts on a full disk and crashes before its registration, leads without the copy's acknowledged records
-(`CopiedDiskTest.electsNoOriginalAfterItsConfirmedCopyIfItFirstStartsOnAFullDisk`, expected to fail). By reading, so does one with a damaged file, and a copy goes unrecognized in the same way.
-No fix was tried. Space that is reserved for the file would end the case of the full disk, and make the deletion unnecessary.
+**The opposite case.** A lost history also hides a real rollback. An original that returned after its confirmed copy, started on a full disk and crashed before its registration, led without the copy's acknowledged records.
+A process on a full disk therefore deletes the file only once it has registered, when the controller has seen the history (`CopiedDiskTest.electsNoOriginalAfterItsConfirmedCopyIfItFirstStartsOnAFullDisk`). If it crashes in between, it counts as rolled back, which keeps the data.
+By reading, a damaged file still hides such a return.

@@ -80,6 +80,9 @@ public final class IncarnationHistory {
    */
   private volatile boolean awaitsRegistration;
 
+  /** Whether the file names this process. The worker sets it too. */
+  private volatile boolean isWritten;
+
   /**
    * Adds this process to the history. Blocks.
    *
@@ -98,13 +101,13 @@ public final class IncarnationHistory {
     this.awaitsRegistration = predecessors.isEmpty() && recoveredWalPosition > 0;
     // The file is written first, because the new entry replaces the predecessor's position.
     if (!tryWriteFile(UNKNOWN_POSITION)) {
-      deleteOutdatedFile();
       scheduleWriteRetry();
     }
     this.sharedWalPosition =
         runtime
             .getSharedMemory()
             .createEntry(directoryId, new SharedMemory.Entry(incarnationId, recoveredWalPosition));
+    runtime.getSharedMemory().deleteOrphanedEntries(directoryId);
     scheduleDeviceCheck();
   }
 
@@ -124,6 +127,17 @@ public final class IncarnationHistory {
     if (awaitsRegistration) {
       awaitsRegistration = false;
       submitWrite();
+    } else if (!isWritten && !isShuttingDown) {
+      getOrCreateWorker()
+          .submit(
+              () -> {
+                if (!isWritten) {
+                  deleteOutdatedFile();
+                }
+                return true;
+              },
+              _ -> {},
+              runtime::halt);
     }
   }
 
@@ -256,9 +270,13 @@ public final class IncarnationHistory {
         runtime.getDisk(),
         new Contents(incarnationId, finalWalPosition, predecessors, fingerprint),
         storesFingerprint ? FeatureLevels.DISK_FINGERPRINTS : StoredLevels.IMPLICIT_LEVEL);
+    isWritten = true;
   }
 
-  /** A history without this process would tell the controller that it ran on another copy. */
+  /**
+   * A history without this registered process would tell the controller that it ran on another
+   * copy.
+   */
   private void deleteOutdatedFile() {
     try {
       runtime.getDisk().deleteFile(FILE.name());

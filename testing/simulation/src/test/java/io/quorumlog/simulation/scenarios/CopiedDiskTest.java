@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replicas on brokers 1, 2 and 3 lose power, and return on copies of their disks. */
 class CopiedDiskTest {
@@ -84,7 +83,6 @@ class CopiedDiskTest {
   }
 
   @Test
-  @ExpectedToFail("a start on a full disk deletes the history that lacks the copy's process")
   void electsNoOriginalAfterItsConfirmedCopyIfItFirstStartsOnAFullDisk() {
     List<SimulatedDisk.Snapshot> originals =
         restoreRecentImages(Copy.VOLUME, Scenario.createValues("second", 100));
@@ -118,6 +116,7 @@ class CopiedDiskTest {
     scenario.cluster.waitUntil(
         "all brokers have registered",
         () -> scenario.cluster.getImage().getLastBrokerEpoch() >= brokerEpoch + 3);
+    scenario.runForMillis(200);
     recovery.losePower(1, 2, 3);
     changeDisks(disk -> disk.setFull(false));
 
