@@ -29,4 +29,6 @@ A response also probed further partitions after its first batch had filled it, a
 **Cost.** Under that pressure a Fetch can exceed `fetch.max.wait.ms` by 1 s, which also delays the consumer's other partitions. At 512 MiB, 7 MB batches are sent one at a time.
 A consumer that prefetches and then pauses keeps its memory for up to 3 s: with 8 MB of client memory, beside 30 producers, 30 such consumers of 900 kB got 165 records instead of 381. A response within its allowance takes no part in any of this.
 
+Two defects of this fix have their own files: [slow consumers throttled fast ones](slow-consumers-throttle-fast-ones.md), and [waiters lost their tiered blocks](waiting-responses-lose-tiered-blocks.md).
+
 **Test.** `BacklogMemoryTest.servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory`, `servesSmallBatchesAtOnceWhileLargeOnesWait` and `waitsOnlyOnceForClientsThatDoNotReadLargeBatches`.

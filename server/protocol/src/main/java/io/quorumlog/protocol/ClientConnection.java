@@ -93,6 +93,9 @@ final class ClientConnection implements ConnectionHandler {
   /** The position of the last response whose wait for memory has ended without an admission. */
   ResponseAdmission.@Nullable QueuePosition responsePosition;
 
+  /** How long its admitted responses have held their memory lately, or -1 before the first. */
+  long responseHoldNanos = -1;
+
   /** The reservation of the last response that the transport has got, until that is written. */
   private ResponseAdmission.@Nullable Reservation sentReservation;
 

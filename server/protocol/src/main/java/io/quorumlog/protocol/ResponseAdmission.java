@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * progress. Waiters are ordered by self-clocked fair queueing, which gives each connection the same
  * bytes. A response that fits into a separate eighth of the limit bypasses them, so that small ones
  * never depend on a slow link.
+ *
+ * <p>Equal bytes would give a fast connection the rate of the slowest. So one response at a time
+ * has priority, if its connection is much faster than a recent holder, and the others leave memory
+ * for it. That lasts for as long again as that holder has taken, so the queue never starves.
  */
 final class ResponseAdmission {
   private static final int BYPASS_DIVISOR = 8;
@@ -34,6 +38,12 @@ final class ResponseAdmission {
 
   /** The default {@code request.timeout.ms} of clients. */
   private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A fast connection holds its memory for at most this fraction of a slow holder's time. */
+  private static final int FAST_HOLD_DIVISOR = 4;
+
+  /** How long memory stays free for a fast connection's next response. */
+  private static final long HEADROOM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The position of a response of {@code sizeBytes}, as the bytes that precede its end. */
   record QueuePosition(int sizeBytes, long virtualEndBytes, long sequence) {}
@@ -93,9 +103,32 @@ final class ResponseAdmission {
         unsentBytes -= isSent ? 0 : chargedBytes;
         bypassBytes -= isBypass ? chargedBytes : 0;
         activeHolders.remove(this);
+        if (priorityHolder == this) {
+          priorityHolder = null;
+        }
+        if (isSent) {
+          recordHoldTime();
+        }
       }
       state = ReservationState.REFUSED;
       scheduleAdmission();
+    }
+
+    /** The estimate rises gradually, so that one pause does not cost a round of the queue. */
+    private void recordHoldTime() {
+      long holdNanos = loop.getNanos() - startNanos;
+      long previousNanos = connection.responseHoldNanos;
+      connection.responseHoldNanos =
+          previousNanos < 0 ? holdNanos : Math.min(holdNanos, (2 * previousNanos + holdNanos) / 3);
+      if (!isBypass && isFast()) {
+        reserveHeadroom(chargedBytes);
+      }
+    }
+
+    private boolean isFast() {
+      return isPriorityActive()
+          && connection.responseHoldNanos >= 0
+          && connection.responseHoldNanos <= slowHoldNanos / FAST_HOLD_DIVISOR;
     }
 
     private void grant() {
@@ -107,7 +140,9 @@ final class ResponseAdmission {
         bypassBytes += chargedBytes;
       } else {
         activeHolders.add(this);
-        virtualBytes = Math.max(virtualBytes, position.virtualEndBytes);
+        if (priorityHolder != this) {
+          virtualBytes = Math.max(virtualBytes, position.virtualEndBytes);
+        }
       }
       QueuePosition last = connection.responsePosition;
       if (last != null && last.sequence == position.sequence) {
@@ -140,6 +175,14 @@ final class ResponseAdmission {
   /** The holders that have not bypassed the queue, and have not been found stalled. */
   private final Set<Reservation> activeHolders = new LinkedHashSet<>();
 
+  private @Nullable Reservation priorityHolder;
+
+  /** The hold time of the response that has set {@link #priorityEndNanos}. */
+  private long slowHoldNanos;
+
+  private long priorityEndNanos;
+  private long headroomBytes;
+  private long headroomEndNanos;
   private long unsentBytes;
   private long bypassBytes;
   private long virtualBytes;
@@ -150,6 +193,8 @@ final class ResponseAdmission {
   ResponseAdmission(EventLoop loop, ClientMemory memory) {
     this.loop = loop;
     this.memory = memory;
+    priorityEndNanos = loop.getNanos();
+    headroomEndNanos = loop.getNanos();
   }
 
   /**
@@ -169,11 +214,21 @@ final class ResponseAdmission {
       previous.release();
     }
     boolean isNext = isFirst && fitsMemory(reservation);
-    if (isNext || fitsBypass(reservation)) {
+    boolean isBypass = !isNext && fitsBypass(reservation);
+    boolean hasPriority =
+        !isNext
+            && !isBypass
+            && priorityHolder == null
+            && reservation.isFast()
+            && fitsMemory(reservation);
+    if (isNext || isBypass || hasPriority) {
       if (previous != null) {
         previous.release();
       }
-      reservation.isBypass = !isNext;
+      reservation.isBypass = isBypass;
+      if (hasPriority) {
+        priorityHolder = reservation;
+      }
       reservation.grant();
     } else if (previous != null && previous.hasWaited) {
       return previous;
@@ -197,7 +252,40 @@ final class ResponseAdmission {
   }
 
   private boolean fitsMemory(Reservation reservation) {
-    return activeHolders.isEmpty() || memory.hasSpareBytes(unsentBytes + reservation.chargedBytes);
+    long freeBytes = reservation.isFast() ? 0 : getUnusedHeadroomBytes();
+    return (activeHolders.isEmpty() && freeBytes == 0)
+        || memory.hasSpareBytes(unsentBytes + reservation.chargedBytes + freeBytes);
+  }
+
+  private boolean isPriorityActive() {
+    return loop.getNanos() - priorityEndNanos < 0;
+  }
+
+  private long getHeadroomBytes() {
+    return isPriorityActive() && loop.getNanos() - headroomEndNanos < 0 ? headroomBytes : 0;
+  }
+
+  private long getUnusedHeadroomBytes() {
+    return Math.max(
+        0, getHeadroomBytes() - (priorityHolder == null ? 0 : priorityHolder.chargedBytes));
+  }
+
+  private void reserveHeadroom(long sizeBytes) {
+    if (sizeBytes >= getHeadroomBytes()) {
+      headroomBytes = sizeBytes;
+      headroomEndNanos = loop.getNanos() + HEADROOM_TIMEOUT_NANOS;
+    }
+  }
+
+  /**
+   * Only responses from the queue extend the priority, so it ends if the queue does not advance.
+   */
+  private void extendPriority(Reservation holder) {
+    long holdNanos = loop.getNanos() - holder.startNanos;
+    if (holder != priorityHolder && loop.getNanos() + holdNanos - priorityEndNanos > 0) {
+      priorityEndNanos = loop.getNanos() + holdNanos;
+      slowHoldNanos = holdNanos;
+    }
   }
 
   /** Each leaves a part of the free bytes to smaller ones. */
@@ -219,11 +307,29 @@ final class ResponseAdmission {
   }
 
   private void admitWaiters() {
-    while (!waiters.isEmpty() && fitsMemory(waiters.first())) {
-      Reservation first = waiters.removeFirst();
-      first.grant();
-      loop.execute(first.onWaitEnded);
+    if (priorityHolder == null && isPriorityActive()) {
+      waiters.stream()
+          .filter(Reservation::isFast)
+          .min(Comparator.comparingLong(waiter -> waiter.connection.responseHoldNanos))
+          .ifPresent(this::admitWithPriority);
     }
+    while (!waiters.isEmpty() && fitsMemory(waiters.first())) {
+      admitWaiter(waiters.first());
+    }
+  }
+
+  private void admitWithPriority(Reservation waiter) {
+    reserveHeadroom(waiter.chargedBytes);
+    if (fitsMemory(waiter)) {
+      priorityHolder = waiter;
+      admitWaiter(waiter);
+    }
+  }
+
+  private void admitWaiter(Reservation waiter) {
+    waiters.remove(waiter);
+    waiter.grant();
+    loop.execute(waiter.onWaitEnded);
   }
 
   private void scheduleSweep() {
@@ -237,6 +343,7 @@ final class ResponseAdmission {
   private void sweepReservations() {
     sweepScheduled = false;
     List.copyOf(holders).forEach(holder -> holder.connection.handleBufferChange());
+    activeHolders.forEach(this::extendPriority);
     List<Reservation> stalled = holders.stream().filter(Reservation::isStalled).toList();
     stalled.forEach(activeHolders::remove);
     admitWaiters();

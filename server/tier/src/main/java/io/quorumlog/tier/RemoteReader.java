@@ -1,6 +1,7 @@
 package io.quorumlog.tier;
 
 import io.quorumlog.tier.ObjectCatalog.Span;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves consumers from the {@link ObjectCache}, and loads the blocks that they will read next. */
@@ -20,6 +21,7 @@ final class RemoteReader {
       long fromOffset,
       long toOffset,
       int maxBytes,
+      IntPredicate admitsOversizedBatch,
       Runnable onProgress) {
     long startOffset = partition.getLog().getStartOffset();
     long offset = fromOffset;
@@ -28,7 +30,7 @@ final class RemoteReader {
       if (first == null) {
         return null;
       }
-      var records = new RemoteRecords(offset, toOffset, maxBytes);
+      var records = new RemoteRecords(offset, toOffset, maxBytes, admitsOversizedBatch);
       for (Span span = first; span != null; ) {
         boolean hasMore =
             addBlock(partition, span, records, records.getSizeBytes() == 0 ? onProgress : null);

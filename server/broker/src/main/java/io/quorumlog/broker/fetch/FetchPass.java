@@ -399,7 +399,7 @@ final class FetchPass {
       partition.subscribe();
       return true;
     }
-    if (!admitRecords(records, limitBytes)) {
+    if (!admitRecords(records.getSizeBytes(), limitBytes)) {
       return true;
     }
     urgent |= records.getEndOffset() < endOffset;
@@ -411,11 +411,11 @@ final class FetchPass {
   }
 
   /**
-   * Returns whether the response takes {@code records}. Only its first batch may exceed the limits
-   * (KIP-74). If that needs reserved memory, the response does not wait for more records.
+   * Returns whether the response takes {@code sizeBytes} of records. Only its first batch may
+   * exceed the limits (KIP-74). If that needs reserved memory, the response does not wait for more
+   * records.
    */
-  private boolean admitRecords(LogSlice records, int limitBytes) {
-    int sizeBytes = records.getSizeBytes();
+  private boolean admitRecords(int sizeBytes, int limitBytes) {
     if (sizeBytes <= limitBytes
         || (recordBytes == 0 && sizeBytes <= context.getResponseAllowanceBytes())) {
       return true;
@@ -435,6 +435,7 @@ final class FetchPass {
             partition.fetchOffset,
             partition.getVisibleEndOffset(log),
             limitBytes,
+            sizeBytes -> admitRecords(sizeBytes, limitBytes),
             fetch.getStoreWaiter());
     if (records == null
         && !leader.isLeader()
@@ -447,9 +448,6 @@ final class FetchPass {
       return true;
     }
     urgent = true;
-    if (!admitRecords(records, limitBytes)) {
-      return true;
-    }
     recordBytes += records.getSizeBytes();
     results.add(PartitionResult.ofRecords(partition, log, records));
     return false;
