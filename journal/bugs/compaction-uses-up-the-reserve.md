@@ -35,4 +35,4 @@ Its cost is more copying in that range. If the space above the reserve is less t
 
 **The refusals in that case** came from counting the cleaner's working space as used, although the reserve exists for it. `DiskSpaceMonitor` now counts as free what the running jobs and the next checkpoint will return, up to half of the reserve.
 That alone failed with 1 MiB above a reserve of 5 MiB: a second rewrite started while the first one's input awaited its checkpoint, and the cleaner took 3.9 MB. It now waits unless writes are refused anyway, and compaction's limit includes that half.
-The test is `acceptsProducersWhileRewriteUsesReserve`. The cost is that a broker can accept producers with only half of the reserve free. A `log.segment.bytes` above half of the reserve can still cause refusals, as can less than about a 16th of a segment above it.
+The test is `acceptsProducersWhileRewriteUsesReserve`. The cost is that a broker can accept producers with only half of the reserve free, and the writes in progress then take more. With a reserve of 64 MiB and segments of 32 MiB, a later model-run test saw the free space fall to between 10 and 48 MiB in five runs, against 23 to 63 MiB before, and no failed write. Refusals under its sustained compaction were as frequent as before. A `log.segment.bytes` above half of the reserve can still cause refusals, as can less than about a 16th of a segment above it.
