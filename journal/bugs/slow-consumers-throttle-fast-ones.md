@@ -19,7 +19,7 @@ Undoing the admission brings back consumers that get no record at all.
 |---|---|---|---|
 | 24 at 200 kB/s, 1 MB; 5 records/s of 1 MB | 151 of 151, and 129 disconnections | 8 | 151, and the slow ones got 57 instead of 59 |
 | 2 at 1 MB/s, 7 MB; 3 records/s of 2 MB | 91 of 91 | 40 | 90 |
-| 1 at 1 MB/s, 8 MB; 1 record/s of 8 MB | 31 of 31, and 14 disconnections | 10 | 16 beside two other clusters on three cores, and 31 in a traced run |
+| 1 at 1 MB/s, 8 MB; 1 record/s of 8 MB | 31 of 31, and 14 disconnections | 10 | 31 in three runs, and 16 in one beside two other clusters on three cores (not traced) |
 
 **Cost.** In the last row the two responses do not fit into the memory together, so the consumers alternate: the fast one waits for a whole slow response (7.8 s in the trace), and then catches up. The slow ones then get half of the time.
 A connection's first response above its allowance has no measurement, and can wait for one round of the queue.
