@@ -7,6 +7,10 @@ because the harmful case is a broker that no node reaches but clients do.
 
 **First attempt.** Judging by the latest heartbeats refused a right statement: a peer had reported the link just before both lost power. A refusal now needs a heartbeat that arrives in the second after the request.
 
+**Second find.** A model-run test confirmed two isolated brokers that the command reached, and a write that they acknowledged later was lost. An isolated broker closes the connection instead of describing its cluster, and the timeout counted as stopped.
+Now any response, such as that to ApiVersions, refuses the statement unless the address names another cluster. The admin client's count of responses shows that, so the probe needs no TLS or SASL code of its own.
+An isolated broker of another cluster at that address is refused too, and the error names the way out.
+
 **Cost.** Administrative requests wait for that second if the first look would refuse. The command takes up to 10 s longer for a broker that accepts connections and does not answer.
 
 **Limit.** Nobody hears a suspended machine ([a suspended process is found](confirmation-of-suspended-process.md)), or one that only other clients reach, and the earlier process of an active broker is not probed.

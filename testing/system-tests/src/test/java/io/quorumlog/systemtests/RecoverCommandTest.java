@@ -8,6 +8,8 @@ import io.quorumlog.launcher.Signal;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.launcher.Topology;
 import io.quorumlog.operations.ConnectionOptions;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -225,9 +227,13 @@ class RecoverCommandTest {
     }
   }
 
-  /** A relay to broker 1 stands for a broker 3 that only clients reach. */
-  @Test
-  void refusesConfirmationOfBrokerThatAnswersClients() throws Exception {
+  /**
+   * A relay to broker 1 stands for a broker 3 that only clients reach. If that is isolated, it
+   * answers ApiVersions, and closes the connection instead of describing the cluster.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesConfirmationOfBrokerThatAnswersClients(boolean isIsolated) throws Exception {
     cluster.killNode(3);
     String server = cluster.getNode(1).getEndpoint().toString();
     try (Admin admin = ConnectionOptions.connectTo(server)) {
@@ -236,7 +242,7 @@ class RecoverCommandTest {
     }
     try (var listener =
         new ServerSocket(cluster.getNode(3).port(), 0, InetAddress.getLoopbackAddress())) {
-      Thread.startVirtualThread(() -> relayConnections(listener, cluster.getNode(1).port()));
+      Thread.startVirtualThread(() -> relayConnections(listener, cluster.getNode(1).port(), isIsolated));
 
       Commands.runQuorumlog("confirm-stopped", "--bootstrap-server", server, 3)
           .assertFailsWith("broker 3 is not stopped: it answers clients");
@@ -253,16 +259,33 @@ class RecoverCommandTest {
     }
   }
 
-  private static void relayConnections(ServerSocket listener, int targetPort) {
+  private static void relayConnections(ServerSocket listener, int targetPort, boolean closesAtSecondRequest) {
     try {
       while (true) {
         Socket client = listener.accept();
         var target = new Socket(InetAddress.getLoopbackAddress(), targetPort);
-        Thread.startVirtualThread(() -> copyBytes(client, target));
+        Thread.startVirtualThread(
+            closesAtSecondRequest
+                ? () -> copyFirstRequest(client, target)
+                : () -> copyBytes(client, target));
         Thread.startVirtualThread(() -> copyBytes(target, client));
       }
     } catch (IOException _) {
       // The test has closed the listener.
+    }
+  }
+
+  private static void copyFirstRequest(Socket source, Socket target) {
+    try (source;
+        target) {
+      var input = new DataInputStream(source.getInputStream());
+      var output = new DataOutputStream(target.getOutputStream());
+      int requestBytes = input.readInt();
+      output.writeInt(requestBytes);
+      output.write(input.readNBytes(requestBytes));
+      var _ = input.readInt();
+    } catch (IOException _) {
+      // The client has closed the connection.
     }
   }
 

@@ -88,10 +88,10 @@ public final class ConfirmStoppedCommand implements Callable<Integer> {
           "broker %d is not stopped: a process listens at %s and does not serve, as if suspended. Kill it, or resume it. If that is only a proxy, stop the proxy, or set the cluster default %s with kafka-configs.sh"
               .formatted(broker.id(), endpoint, BrokerConfigs.CONFIRM_STOPPED.key()));
     }
-    return servesCluster(endpoint, clusterId)
+    return mayServeCluster(endpoint, clusterId)
         ? Optional.of(
-            "broker %d is not stopped: it answers clients at %s. Stop it, or reconnect it to the controllers"
-                .formatted(broker.id(), endpoint))
+            "broker %d is not stopped: it answers clients at %s. Stop it, or reconnect it to the controllers. If that is a broker of another cluster, set the cluster default %s with kafka-configs.sh"
+                .formatted(broker.id(), endpoint, BrokerConfigs.CONFIRM_STOPPED.key()))
         : Optional.empty();
   }
 
@@ -120,15 +120,29 @@ public final class ConfirmStoppedCommand implements Callable<Integer> {
     }
   }
 
-  private boolean servesCluster(Endpoint endpoint, String clusterId) {
+  /** Returns whether a broker answers at {@code endpoint}, and names no other cluster. */
+  private boolean mayServeCluster(Endpoint endpoint, String clusterId) {
     try (Admin admin = connection.createAdminAt(endpoint)) {
-      return clusterId.equals(
-          AdminCalls.getResult("describe the cluster", admin.describeCluster().clusterId()));
+      try {
+        BootstrapCheck.checkServers(admin, endpoint.toString());
+        return clusterId.equals(
+            AdminCalls.getResult("describe the cluster", admin.describeCluster().clusterId()));
+      } catch (StartupException _) {
+        // An isolated broker answers ApiVersions, but does not describe its cluster.
+        return hasReceivedResponse(admin);
+      }
     } catch (StartupException _) {
+      // The host name does not resolve.
       return false;
     } catch (InterruptedException e) {
       throw new IllegalStateException("the probe of %s was interrupted".formatted(endpoint), e);
     }
+  }
+
+  private static boolean hasReceivedResponse(Admin admin) {
+    return admin.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals("response-total"))
+        .anyMatch(metric -> metric.metricValue() instanceof Double count && count > 0);
   }
 
   private static Endpoint getEndpoint(Node broker) {

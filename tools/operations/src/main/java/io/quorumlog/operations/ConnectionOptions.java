@@ -102,11 +102,11 @@ public final class ConnectionOptions {
     }
   }
 
-  /** Returns a client with the same credentials, to which {@code server} has responded. */
-  Admin createAdminAt(Endpoint server) throws InterruptedException {
+  /** Returns a client with the same credentials for {@code server}, which may be down. */
+  Admin createAdminAt(Endpoint server) {
     ConnectionOptions options = forServers(server.toString());
     options.commandConfigFile = commandConfigFile;
-    return options.createAdmin();
+    return createClient(options.readProperties());
   }
 
   /** Another cluster may have taken over the addresses of the nodes on other machines. */
