@@ -13,6 +13,9 @@ So does one with disk space if another member is recorded as full.
 A leader that filled up during the cut still stayed, because only its own heartbeats reported that. From level 9 it tells its peers, whose heartbeats pass it on, and `FullBrokerMaintenance` moves its leaderships as for any full broker.
 Only the broker itself withdraws the report. Moving every partition of a silent leader was tried and withdrawn: it also moves healthy ones, and some before the 3 s for which such a broker is promised to serve.
 
+A model-run test then found that these moves chose any ISR member, also a silent one, which never learned that it led. Those partitions stayed unwritable after the space had returned.
+Only a broker that a controller observes alive is a candidate now, and without one the leader stays (`replacesFullLeaderOnlyWithBrokerThatReachesControllers`).
+
 Placement used every unfenced broker, so a new partition with two of three replicas on silent brokers waited for the end of the cut. `ReplicaPlacer` now treats a broker that was silent at two position checkpoints like a fenced one.
 
 **Open.** If a partition's only replica that reaches the controllers stops, the other two cannot learn of the smaller ISR. For them it is the loss of an ISR member without a controller majority, and

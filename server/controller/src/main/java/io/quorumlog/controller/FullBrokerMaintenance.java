@@ -53,7 +53,13 @@ final class FullBrokerMaintenance {
       pipeline.appendRecords(
           ChangeCause.FULL_DISK,
           SlowLeaderMoves.planFullDiskBatch(
-              image, new TreeSet<>(sourceIds), context.tracker()::getLeaderCount));
+              image,
+              new TreeSet<>(sourceIds),
+              brokerId -> {
+                BrokerContact contact = contacts.get(brokerId);
+                return contact != null && contact.isAlive();
+              },
+              context.tracker()::getLeaderCount));
     }
   }
 

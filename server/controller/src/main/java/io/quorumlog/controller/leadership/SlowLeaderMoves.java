@@ -43,13 +43,16 @@ public final class SlowLeaderMoves {
   /**
    * Plans the moves off {@code sourceIds}, which are full. A slow leader is better than one that
    * refuses producers.
+   *
+   * @param isAlive selects the brokers that reach a controller. Another would not learn that it
+   *     leads.
    */
   public static List<MetadataRecord> planFullDiskBatch(
-      ClusterImage image, Set<Integer> sourceIds, IntUnaryOperator leaderCounts) {
+      ClusterImage image, Set<Integer> sourceIds, IntPredicate isAlive, IntUnaryOperator leaderCounts) {
     return planMoves(
         image,
         sourceIds,
-        (_, _) -> true,
+        (_, brokerId) -> isAlive.test(brokerId),
         leaderCounts,
         brokerId -> !image.getSlowBrokerIds().contains(brokerId));
   }

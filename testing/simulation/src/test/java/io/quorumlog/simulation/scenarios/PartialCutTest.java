@@ -217,6 +217,25 @@ class PartialCutTest {
   }
 
   @Test
+  void replacesFullLeaderOnlyWithBrokerThatReachesControllers() {
+    var movable = scenario.cluster.createPartition("movable", List.of(1, 8, 2));
+    var other = scenario.cluster.createPartition("other", List.of(1, 9, 2));
+    var unmovable = scenario.cluster.createPartition("unmovable", List.of(1, 8, 9));
+    cutHalfOfBrokersFromControllers(Cut.DROP);
+    scenario.runForMillis(3000);
+    limitFreeSpace(1, RESERVE_BYTES * 9 / 10);
+    scenario.runForMillis(3000);
+
+    assertThat(scenario.cluster.getLeaderId(movable)).isEqualTo(2);
+    assertThat(scenario.cluster.getLeaderId(other)).isEqualTo(2);
+    assertThat(scenario.cluster.getLeaderId(unmovable)).isOne();
+    limitFreeSpace(1, RESERVE_BYTES * 100);
+    for (TopicPartition partition : List.of(movable, other, unmovable)) {
+      waitUntilWritable(partition, Duration.ofSeconds(10));
+    }
+  }
+
+  @Test
   void replacesLeaderWithFullFollowerWhileHalfOfBrokersReachNoController() {
     new RecoveryScenario(scenario).configureTopic("min.insync.replicas", "1");
     cutHalfOfBrokersFromControllers(Cut.DROP);
