@@ -22,7 +22,7 @@ acknowledged and no offset query is answered on the way.
 | F withholds L if most of its peers are silent | It narrows the case in large clusters, but the two histories remain equal with three brokers. It would also hide leaders when the controllers and most brokers fail together. Not built. |
 | F asks its peers whether they reach a quorum | Built (`IsolationDetector.isIsolated`): one such peer makes F refuse Metadata. In the second history there is none. |
 
-Clients other than Java are [not sent away at all](bugs/withheld-leader-stops-clients.md) if R could commit nothing in the second history.
+Clients other than Java are [sent away only after a minute](bugs/withheld-leader-stops-clients.md) if R could commit nothing in the second history.
 
 The same pair of histories explains why a deposed leader may serve committed records, and why a leader without an ISR member and without controllers refuses writes and offset queries.
 The two seconds until it stops are a timeout, because silence is all that it observes.

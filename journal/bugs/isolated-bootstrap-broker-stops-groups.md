@@ -7,6 +7,6 @@
 **Fix.** Only Java and librdkafka, which are known to ask elsewhere, lose their answer. Other clients get the last known coordinator, as from Kafka, unless that is the isolated broker itself.
 The connection is closed after the answer, unless it was the first request.
 
-Such a client still found no coordinator that had moved since the cut. The broker now [refuses its next connection](withheld-leader-stops-clients.md).
+**Open.** Such a client finds no coordinator that has moved since the cut. Refusing its next connection was built, and [undone](isolated-broker-refused-bootstrap.md).
 
-**Test.** `CoordinatorLookupTest.isolatedBrokerNamesAnotherCoordinatorToClientThatMayAskNobodyElse` and `refusesNextConnectionOfClientThatMayAskNobodyElse`.
+**Test.** `CoordinatorLookupTest.isolatedBrokerNamesAnotherCoordinatorToClientThatMayAskNobodyElse`. `refusesNextConnectionOfClientThatMayAskNobodyElse` is expected to fail.

@@ -7,6 +7,8 @@
 **Fix.** For clients other than Java, an isolated broker withholds only leaders on its own side of the cut. If a request has none of those, the connection closes without a response, and the client keeps what it knows.
 kafka-go asks for all topics, so a rule for whole requests would not have helped it.
 
+Two brokers that were cut off together still failed 4 of 8 Writers, because a broker with a live peer is not isolated. Such a broker now names the leaders beyond the cut too, and closes the connection afterwards as before.
+
 **Cost.** Together with a withheld leader, such a client can be told one beyond the cut that has been replaced since, as by Kafka.
 
-**Test.** `UnconfirmedLeaderTest.isolatedFollowerDoesNotWithholdLeaderBeyondTheCut`.
+**Test.** `UnconfirmedLeaderTest.isolatedFollowerDoesNotWithholdLeaderBeyondTheCut` and `brokerCutOffWithOnePeerNamesLeaderBeyondTheCutAndDisconnects`.

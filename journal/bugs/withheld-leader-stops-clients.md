@@ -1,4 +1,4 @@
-# A withheld leader stopped clients on healthy partitions, or kept them on a cut-off broker
+# Partly open: a withheld leader stopped clients on healthy partitions, or kept them on a cut-off broker
 
 **Found by** a model-run test of clients.
 
@@ -16,15 +16,16 @@ The Node clients fail a whole Metadata response for one partition's error, and r
 **Fix, for the outage.** Naming a leader is no matter of safety, so a broker may judge by evidence (`IsolationDetector`). A leader is withheld and an empty Fetch refused only if another broker may serve the client:
 
 - this broker is isolated, or knows a later leader epoch;
-- as many replicas as the min ISR may be beyond a cut, so a successor can commit. For Java, which reads on elsewhere, one replica suffices;
-- most of its peers may be, so the partition can get new replicas there.
+- as many replicas as the min ISR are silent, so a successor can commit. For Java, which reads on elsewhere, one replica suffices, unless its last frame denied a quorum;
+- most of its peers are silent, so the partition can get new replicas there;
+- it has reached no quorum for a minute, which [bounds every wrong guess](deposed-leader-kept-consumers.md).
 
-A peer whose last frame denied a quorum has failed during the outage, and is not counted. Writes and ListOffsets are refused as before.
+Writes and ListOffsets are refused as before.
 Java also validates a committed offset with OffsetForLeaderEpoch. An unconfirmed leader answers that for its own epoch, and for one that a committed record of a later epoch follows. A successor could have more records of any other.
 
-**Fix, for the cut.** KafkaJS refreshes its metadata from a connected broker, and each retried Produce or Fetch connects it to the old leader again. An isolated broker that leads nothing healthy
-now closes its client ports for 10 s after it has sent away a client that is not known to ask elsewhere (`ClientGate`). kafka-go repeats its lookup of a coordinator after 5 s.
-Such clients also get no Metadata response from an isolated broker, because kafka-go keeps one without leaders for 6 s.
+**Undone, for the cut.** KafkaJS refreshes its metadata from a connected broker, and each retried Produce or Fetch connects it to the old leader again. So an isolated broker that led nothing healthy
+closed its client ports for 10 s after it had sent away a client that is not known to ask elsewhere, and gave such clients no Metadata response. All nine Node clients then moved.
+But it [locked out new clients](isolated-broker-refused-bootstrap.md), and hid the broker from `confirm-stopped`. Both rules were removed.
 
 | Rejected | Why |
 |---|---|
@@ -33,11 +34,18 @@ Such clients also get no Metadata response from an isolated broker, because kafk
 | Leader -1 without an error, or a list of brokers without this one | By its source, a KafkaJS consumer then skips the partition until its next periodic refresh |
 | Close the ports for the whole isolation | Java could not finish a backlog on a sole survivor, and `confirm-stopped` could never reach the broker |
 
-**Measured** on real processes: in the first case KafkaJS, kafka-ts and @platformatic/kafka each read 199 of 199 records in 20 s. In the second librdkafka read on at its full pace. In the third all nine Node clients moved.
+**Measured** on real processes: in the first case KafkaJS, kafka-ts and @platformatic/kafka each read 199 of 199 records in 20 s. In the second librdkafka read on at its full pace.
 
-**Cost.** If a leader is cut off with most of its peers, and fewer replicas than the min ISR are with the controllers, its clients other than Java stay. The partition is then unwritable on both sides,
-unless an operator lowers the min ISR or adds replicas there. During the 10 s, Java readers cannot reconnect either, and `confirm-stopped` does not find the broker, which acknowledges nothing in that state.
+**Cost.** If a leader is cut off with most of its peers, and fewer replicas than the min ISR are with the controllers, its clients other than Java stay for a minute. The partition is then unwritable on both sides,
+unless an operator lowers the min ISR or adds replicas there.
 
-**Still open.** If the follower fails together with the controllers, a Java consumer that starts afterwards finds no leader for its backlog. An isolated broker that leads an unreplicated partition keeps its ports, and so KafkaJS. A new KafkaJS consumer without committed offsets needs the [offsets of every partition](no-start-offset-without-controllers.md).
+**Still open.**
 
-**Tests.** `UnconfirmedLeaderTest`: `namesLeaderToConnectedClientWithoutControllersAndOneFollower`, `keepsClientsOnceFailedFollowerHasReportedTheOutage`, `keepsNoClientIfReplicasBeyondCutCanCommit`, `refusesReconnectionWhileIsolated` and `reportsOnlyEpochEndsThatNoSuccessorCanContradict`.
+- KafkaJS stays with a cut-off leader (`acceptsNoConnectionWhileIsolated`).
+- The symptoms of the outage return after a minute (`keepsClientsThroughLongOutageWithFailedFollower`), and come at once with a min ISR of 1.
+- If the follower fails together with the controllers, a Java consumer that starts afterwards finds no leader for its backlog.
+- Nor can it validate its offset if the leader has changed since the last write (`reportsEpochEndInOutageAfterLeaderChangeWithoutWrite`). A wrong epoch end would move a consumer back.
+  The leader could answer once every member of the ISR and ELR has durably truncated its log in this epoch. That rule needs a model, and was not built.
+- A new KafkaJS consumer without committed offsets needs the [offsets of every partition](no-start-offset-without-controllers.md).
+
+**Tests.** `UnconfirmedLeaderTest`: `namesLeaderToConnectedClientWithoutControllersAndOneFollower`, `keepsClientsOnceFailedFollowerHasReportedTheOutage`, `keepsNoClientIfReplicasBeyondCutCanCommit` and `reportsOnlyEpochEndsThatNoSuccessorCanContradict`. Those under "Still open" are expected to fail.

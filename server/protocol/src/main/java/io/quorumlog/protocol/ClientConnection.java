@@ -290,12 +290,6 @@ final class ClientConnection implements ConnectionHandler {
     scheduleWaitingRequests();
   }
 
-  void discourageReconnection() {
-    if (!profile.getBehavior().rotatesBrokers()) {
-      server.notifyReconnectionListener();
-    }
-  }
-
   ClientProfile getProfile() {
     return profile;
   }

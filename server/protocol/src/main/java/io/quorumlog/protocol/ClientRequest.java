@@ -400,11 +400,6 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
-  public void discourageReconnection() {
-    connection.discourageReconnection();
-  }
-
-  @Override
   public boolean followsReplacedProduce() {
     return connection.getRelease().hasRefusedProduce();
   }

@@ -55,7 +55,6 @@ public final class KafkaServer {
   private final boolean acceptsDuplicates;
   private final CoordinatorCaches coordinatorCaches = new CoordinatorCaches();
   private Predicate<String> hasGroupCoordinator = _ -> true;
-  private Runnable reconnectionListener = () -> {};
   private int maxConnectionCount;
   private final TokenBucket connectionRate;
   private final RequestTimer requestTimer;
@@ -132,15 +131,10 @@ public final class KafkaServer {
                 .listenForClients(listener.bindEndpoint(), maxRequestBytes, acceptor));
   }
 
-  /** Refuses new connections until {@link #startListening}, and keeps the open ones. */
-  public void stopListening() {
-    listeners.forEach(Network.Listener::close);
-    listeners.clear();
-  }
-
   /** Stops listening and closes every connection. {@link #startListening} may be called again. */
   public void close() {
-    stopListening();
+    listeners.forEach(Network.Listener::close);
+    listeners.clear();
     List.copyOf(connections).forEach(ClientConnection::close);
   }
 
@@ -179,18 +173,6 @@ public final class KafkaServer {
   /** Sets the test whether the group with an id has a coordinator. */
   public void setGroupCoordinatorTest(Predicate<String> hasGroupCoordinator) {
     this.hasGroupCoordinator = hasGroupCoordinator;
-  }
-
-  /**
-   * Sets the listener that runs when a disconnected client would return although it should ask
-   * another broker. See {@link RequestContext#discourageReconnection}.
-   */
-  public void setReconnectionListener(Runnable listener) {
-    reconnectionListener = listener;
-  }
-
-  void notifyReconnectionListener() {
-    reconnectionListener.run();
   }
 
   boolean hasGroupCoordinator(String groupId) {

@@ -228,12 +228,6 @@ public interface RequestContext {
   default void closeAfterResponse(String reason) {}
 
   /**
-   * Notes that the connection is being closed so that its client asks another broker. Some clients
-   * do so only if their next connection is refused.
-   */
-  default void discourageReconnection() {}
-
-  /**
    * Completes the request with {@code response}, which is encoded at the request's version before
    * this method returns.
    */

@@ -37,9 +37,9 @@ public interface Replicas extends LocalReplicas {
 
   /**
    * Returns the indexes, by topic id, of the partitions whose leader in the local image may have
-   * been replaced beyond a network cut. It is empty while a controller quorum is reachable, and
-   * omits those whose silent replicas have reported the same outage. That is no proof of a
-   * leadership. The result is immutable.
+   * been replaced beyond a network cut. It is empty while a controller quorum is reachable. For a
+   * minute it omits those whose silent replicas have reported the same outage and are too few to
+   * commit. That is no proof of a leadership. The result is immutable.
    */
   default Map<UUID, IntSet> findPartitionsAcrossCut() {
     return Map.of();
@@ -47,14 +47,15 @@ public interface Replicas extends LocalReplicas {
 
   /**
    * Returns those of {@link #findPartitionsAcrossCut} in which a successor may be able to commit.
+   * After a minute without a controller quorum that holds for any that is led on this side.
    */
   default Map<UUID, IntSet> findReplaceablePartitions() {
     return Map.of();
   }
 
-  /** Returns whether this broker {@link #isIsolated}, and is no partition's confirmed leader. */
-  default boolean isIsolatedWithoutLeadership() {
-    return false;
+  /** Returns those of {@link #findReplaceablePartitions} whose leader is not beyond the cut. */
+  default Map<UUID, IntSet> findReplaceablePartitionsOnThisSide() {
+    return Map.of();
   }
 
   /**

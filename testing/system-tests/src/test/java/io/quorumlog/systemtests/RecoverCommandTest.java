@@ -242,7 +242,8 @@ class RecoverCommandTest {
     }
     try (var listener =
         new ServerSocket(cluster.getNode(3).port(), 0, InetAddress.getLoopbackAddress())) {
-      Thread.startVirtualThread(() -> relayConnections(listener, cluster.getNode(1).port(), isIsolated));
+      Thread.startVirtualThread(
+          () -> relayConnections(listener, cluster.getNode(1).port(), isIsolated));
 
       Commands.runQuorumlog("confirm-stopped", "--bootstrap-server", server, 3)
           .assertFailsWith("broker 3 is not stopped: it answers clients");
@@ -259,7 +260,8 @@ class RecoverCommandTest {
     }
   }
 
-  private static void relayConnections(ServerSocket listener, int targetPort, boolean closesAtSecondRequest) {
+  private static void relayConnections(
+      ServerSocket listener, int targetPort, boolean closesAtSecondRequest) {
     try {
       while (true) {
         Socket client = listener.accept();

@@ -59,10 +59,6 @@ final class BrokerDirectory {
    * Its client would only reconnect, and kcat exits when it has no connection left.
    */
   Map<UUID, IntSet> selectWithheldLeaders(RequestContext context, Collection<TopicImage> topics) {
-    if (!context.getClientBehavior().rotatesBrokers() && replicas.isIsolated()) {
-      // It gets no response. kafka-go would keep one without leaders, and fail its writes.
-      return Map.of();
-    }
     Map<UUID, IntSet> unconfirmed =
         LeaderLookup.findWithheldPartitions(replicas, context.getClientBehavior());
     if (unconfirmed.isEmpty()
@@ -78,10 +74,12 @@ final class BrokerDirectory {
                 topic ->
                     hasConfirmedReplica(
                         topic, unconfirmed.getOrDefault(topic.getId(), IntSet.of())))) {
-      context.discourageReconnection();
       context.closeAfterResponse("no controller quorum confirms the leaders that it asked for");
     }
-    return unconfirmed;
+    // kafka-go keeps a response for 6 s, and fails each write to a partition without a leader.
+    return context.getClientBehavior().toleratesWithheldLeader()
+        ? unconfirmed
+        : replicas.findReplaceablePartitionsOnThisSide();
   }
 
   private boolean hasConfirmedReplica(TopicImage topic, IntSet unconfirmedIndexes) {
@@ -127,7 +125,6 @@ final class BrokerDirectory {
 
   private void refuseRequest(RequestContext context, String reason) {
     runtime.countEvent("admin.metadata_refused");
-    context.discourageReconnection();
     context.closeConnection(reason);
   }
 

@@ -48,7 +48,10 @@ public final class SlowLeaderMoves {
    *     leads.
    */
   public static List<MetadataRecord> planFullDiskBatch(
-      ClusterImage image, Set<Integer> sourceIds, IntPredicate isAlive, IntUnaryOperator leaderCounts) {
+      ClusterImage image,
+      Set<Integer> sourceIds,
+      IntPredicate isAlive,
+      IntUnaryOperator leaderCounts) {
     return planMoves(
         image,
         sourceIds,

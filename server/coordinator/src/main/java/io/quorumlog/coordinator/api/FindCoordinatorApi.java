@@ -52,7 +52,6 @@ public final class FindCoordinatorApi {
       // Clients keep asking a broker that they are connected to, however stale its answers are.
       // Some also ask only their first bootstrap broker, so they need its answer.
       String reason = "this broker is isolated, so its view of the coordinators may be stale";
-      context.discourageReconnection();
       if (context.getClientBehavior().rotatesBrokers() || !namesOtherBroker(request, context)) {
         context.closeConnection(reason);
         return;

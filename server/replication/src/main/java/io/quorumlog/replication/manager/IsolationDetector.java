@@ -15,12 +15,19 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Determines which parts of the local image may be stale while no controller quorum is reachable.
  */
 final class IsolationDetector {
+  /**
+   * How long the loss of the quorum may count as a controller outage. It looks the same as a cut
+   * beyond which an operator gives a partition new replicas or a lower min ISR.
+   */
+  private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final ReplicationEnvironment environment;
   private final Peers peers;
   private final Collection<PartitionReplica> replicas;
@@ -30,7 +37,7 @@ final class IsolationDetector {
       Map<UUID, IntSet> unconfirmed,
       Map<UUID, IntSet> acrossCut,
       Map<UUID, IntSet> replaceable,
-      boolean hasConfirmedLeader) {}
+      Map<UUID, IntSet> replaceableOnThisSide) {}
 
   /** Computed on demand, and valid until a role changes or the monitor runs. */
   private @Nullable Partitions partitions;
@@ -77,11 +84,6 @@ final class IsolationDetector {
         || peers.selectIds(peer -> peer.getHealth().reachesQuorumAfter(reportNanos)).length > 0;
   }
 
-  /** See {@link Replicas#isIsolatedWithoutLeadership}. */
-  boolean isIsolatedWithoutLeadership() {
-    return isIsolated() && !getPartitions().hasConfirmedLeader();
-  }
-
   private Map<UUID, IntSet> findUnconfirmedPartitions() {
     return environment.session().isQuorumReachable() ? Map.of() : getPartitions().unconfirmed();
   }
@@ -94,6 +96,13 @@ final class IsolationDetector {
   /** See {@link Replicas#findReplaceablePartitions}. */
   Map<UUID, IntSet> findReplaceablePartitions() {
     return environment.session().isQuorumReachable() ? Map.of() : getPartitions().replaceable();
+  }
+
+  /** See {@link Replicas#findReplaceablePartitionsOnThisSide}. */
+  Map<UUID, IntSet> findReplaceablePartitionsOnThisSide() {
+    return environment.session().isQuorumReachable()
+        ? Map.of()
+        : getPartitions().replaceableOnThisSide();
   }
 
   private Partitions getPartitions() {
@@ -109,9 +118,7 @@ final class IsolationDetector {
     Map<UUID, IntSet> replaceable = new HashMap<>();
     // The last known leader beyond a cut is as likely to serve as any that another broker names.
     Map<UUID, IntSet> ledOnThisSide = new HashMap<>();
-    boolean hasConfirmedLeader = false;
     for (PartitionReplica replica : replicas) {
-      hasConfirmedLeader |= replica.isLeader();
       if (replica.getKnownEpoch() > replica.getLeaderEpoch()) {
         addPartition(unconfirmed, replica.getPartitionId());
         addPartition(acrossCut, replica.getPartitionId());
@@ -124,7 +131,8 @@ final class IsolationDetector {
     }
     ClusterImage image = environment.metadata().getImage();
     int[] cutPeerIds = peers.selectIds(peer -> peer.getHealth().mayBeBeyondCut());
-    IntSet silentIds = IntSet.of(peers.selectIds(peer -> peer.getHealth().isSilent()));
+    int[] silentPeerIds = peers.selectIds(peer -> peer.getHealth().isSilent());
+    IntSet silentIds = IntSet.of(silentPeerIds);
     for (int peerId : silentIds) {
       for (PartitionId partitionId : image.listPartitionsOfBroker(peerId)) {
         PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
@@ -134,24 +142,41 @@ final class IsolationDetector {
             addPartition(ledOnThisSide, partitionId);
           }
           TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
-          int cutMask = state.computeMask(cutPeerIds);
-          if (cutMask != 0) {
-            addPartition(acrossCut, partitionId);
-          }
-          if (state.countNodes(cutMask) >= topic.getConfig().getEffectiveMinIsr(state)) {
+          boolean canSuccessorCommit =
+              state.countNodes(state.computeMask(silentPeerIds))
+                  >= topic.getConfig().getEffectiveMinIsr(state);
+          if (canSuccessorCommit) {
             addPartition(replaceable, partitionId);
+          }
+          if (canSuccessorCommit || state.computeMask(cutPeerIds) != 0) {
+            addPartition(acrossCut, partitionId);
           }
         }
       }
     }
-    // A majority beyond the cut can give a partition new replicas.
-    boolean isInMinority = 2 * cutPeerIds.length > peers.getPeerCount();
     if (isIsolated()) {
-      return new Partitions(unconfirmed, unconfirmed, ledOnThisSide, hasConfirmedLeader);
+      return new Partitions(unconfirmed, unconfirmed, ledOnThisSide, ledOnThisSide);
     }
-    return isInMinority
-        ? new Partitions(unconfirmed, unconfirmed, unconfirmed, hasConfirmedLeader)
-        : new Partitions(unconfirmed, acrossCut, replaceable, hasConfirmedLeader);
+    // A majority beyond the cut can give a partition new replicas.
+    boolean isInMinority = 2 * silentPeerIds.length > peers.getPeerCount();
+    return isInMinority || environment.clock().hasElapsed(lastQuorumNanos, OUTAGE_TIMEOUT_NANOS)
+        ? new Partitions(unconfirmed, unconfirmed, unconfirmed, ledOnThisSide)
+        : new Partitions(
+            unconfirmed, acrossCut, replaceable, intersectPartitions(replaceable, ledOnThisSide));
+  }
+
+  private static Map<UUID, IntSet> intersectPartitions(
+      Map<UUID, IntSet> first, Map<UUID, IntSet> second) {
+    Map<UUID, IntSet> intersection = new HashMap<>();
+    first.forEach(
+        (topicId, indexes) -> {
+          IntSet commonIndexes = new IntOpenHashSet(indexes);
+          commonIndexes.retainAll(second.getOrDefault(topicId, IntSet.of()));
+          if (!commonIndexes.isEmpty()) {
+            intersection.put(topicId, commonIndexes);
+          }
+        });
+    return intersection;
   }
 
   private static void addPartition(Map<UUID, IntSet> partitions, PartitionId partitionId) {

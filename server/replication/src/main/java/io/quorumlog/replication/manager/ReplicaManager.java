@@ -186,8 +186,8 @@ public final class ReplicaManager implements Replicas {
   }
 
   @Override
-  public boolean isIsolatedWithoutLeadership() {
-    return isolation.isIsolatedWithoutLeadership();
+  public Map<UUID, IntSet> findReplaceablePartitionsOnThisSide() {
+    return isolation.findReplaceablePartitionsOnThisSide();
   }
 
   @Override

@@ -58,7 +58,6 @@ class ClientRecoveryTest {
   @Test
   void stopsNamingItselfAsLeaderWhileIsolated() {
     var scenario = new Scenario();
-    scenario.client.announceSoftware("librdkafka", "2.14.1");
     scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
     int leaderId = scenario.waitForLeaderOtherThan(1);
 

@@ -71,10 +71,38 @@ class UnconfirmedLeaderTest {
         .isEqualTo(Errors.NETWORK_EXCEPTION);
   }
 
-  /** Broker 3 alone could commit, if it had not lost the controllers too. */
+  @Test
+  void brokerCutOffWithOnePeerNamesLeaderBeyondTheCutAndDisconnects() {
+    TopicPartition healthy = scenario.cluster.createPartition("healthy", List.of(3, 4, 5));
+    scenario.cluster.createPartition("other", List.of(1, 4, 5));
+    scenario.runForMillis(1_000);
+    assertThat(findLeader(scenario.client, 1, healthy).isSuccess()).isTrue();
+    cutOffBrokers(1, 2);
+    scenario.runForMillis(4_000);
+
+    Outcome<SimulatedClient.Leader> outcome = findLeader(scenario.client, 1, healthy);
+    assertThat(outcome.error()).isEqualTo(Errors.NONE);
+    assertThat(outcome.getResult().brokerId()).isEqualTo(3);
+    assertThat(scenario.getEventCount("protocol.closed_by_handler")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("a successor may have more records of the last epoch with a committed record")
+  void reportsEpochEndInOutageAfterLeaderChangeWithoutWrite() {
+    scenario.produceValues("first");
+    int firstEpoch = scenario.getState().leaderEpoch();
+    scenario.crashAndFence(1);
+    int leaderId = scenario.waitForLeader();
+    scenario.runForMillis(500);
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.getMachine(2 + 3 - leaderId).crash();
+    scenario.runForMillis(3_000);
+
+    assertThat(readEpochEnd(leaderId, firstEpoch).errorCode()).isEqualTo(Errors.NONE.code());
+  }
+
   @Test
   void keepsClientsOnceFailedFollowerHasReportedTheOutage() {
-    new RecoveryScenario(scenario).configureTopic("min.insync.replicas", "1");
     scenario.getControllerMachines().forEach(SimulatedMachine::losePower);
     scenario.runForMillis(3_000);
     scenario.getMachine(3).losePower();
@@ -82,6 +110,51 @@ class UnconfirmedLeaderTest {
 
     assertKeepsClient(scenario.client);
     assertKeepsClient(createClient("apache-kafka-java"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "librdkafka", "apache-kafka-java"})
+  void keepsNoClientIfCutBeganDuringOutageAndSuccessorCanCommit(String softwareName) {
+    new RecoveryScenario(scenario).configureTopic("min.insync.replicas", "1");
+    scenario.produceValues("first", "second");
+    cutOffBrokersDuringOutage(1, 2);
+    scenario.runForMillis(2_000);
+
+    assertKeepsNoClient(createClient(softwareName));
+  }
+
+  @Test
+  void keepsNoClientIfCutFromMostPeersBeganDuringOutage() {
+    scenario.cluster.createPartition("other", List.of(1, 4, 5));
+    scenario.produceValues("first", "second");
+    cutOffBrokersDuringOutage(1, 2);
+    scenario.runForMillis(2_000);
+
+    assertKeepsNoClient(createClient("apache-kafka-java"));
+    assertKeepsNoClient(scenario.client);
+  }
+
+  /** Broker 1 sees one silent follower, and cannot tell that the partition has new replicas. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "apache-kafka-java"})
+  void keepsNoClientAfterOneMinuteWithoutQuorum(String softwareName) {
+    scenario.produceValues("deleted", "kept");
+    cutOffBrokersDuringOutage(1, 2);
+    scenario.waitForLeaderOtherThan(1);
+    moveAndDeleteFirstRecord(3, 4, 5);
+    scenario.runForMillis(60_000);
+
+    assertKeepsNoClient(createClient(softwareName));
+  }
+
+  @Test
+  @ExpectedToFail("the leader cannot tell a long outage from a cut behind which it is replaced")
+  void keepsClientsThroughLongOutageWithFailedFollower() {
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    scenario.getMachine(3).crash();
+    scenario.runForMillis(65_000);
+
+    assertThat(findLeader(scenario.client, 1, scenario.partition).error()).isEqualTo(Errors.NONE);
   }
 
   /** A Java consumer validates its committed offset before it fetches. */
@@ -125,39 +198,28 @@ class UnconfirmedLeaderTest {
 
   /** KafkaJS asks another broker only if this one refuses its connection. */
   @Test
-  void refusesReconnectionWhileIsolated() {
+  @ExpectedToFail("an isolated broker keeps its client ports open")
+  void acceptsNoConnectionWhileIsolated() {
     scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
     scenario.waitForLeaderOtherThan(1);
     scenario.runForMillis(10_000);
-    findLeader(createClient("apache-kafka-java"), 1, scenario.partition);
-    assertThat(isConnectionRefused()).isFalse();
+    SimulatedClient newClient = scenario.cluster.createClient(Duration.ofSeconds(3));
 
-    for (int round = 0; round < 2; round++) {
-      // kafka-go would keep a response without leaders, and fail its writes to any partition.
-      assertThat(findLeader(createClient(""), 1, scenario.partition).error())
-          .isEqualTo(Errors.NETWORK_EXCEPTION);
-      scenario.runForMillis(9_000);
-      assertThat(isConnectionRefused()).isTrue();
-      scenario.runForMillis(1_200);
-      assertThat(isConnectionRefused()).isFalse();
-    }
-
-    findLeader(createClient(""), 1, scenario.partition);
-    scenario.network.heal();
-    scenario.cluster.waitUntil("broker 1 is unfenced", () -> !scenario.cluster.isFenced(1));
-    scenario.runForMillis(200);
-    assertThat(isConnectionRefused()).isFalse();
+    assertThat(findLeader(newClient, 1, scenario.partition).error())
+        .isEqualTo(Errors.NETWORK_EXCEPTION);
   }
 
+  /** A Metadata response lists the other brokers, even if it names no leader. */
   @Test
-  void acceptsConnectionsWhileIsolatedBrokerLeadsHealthyPartition() {
-    scenario.cluster.createPartition("unreplicated", List.of(1));
-    scenario.runForMillis(1_000);
+  void answersBootstrappingClientsWhileIsolated() {
     scenario.cluster.isolateNode(scenario.cluster.getBroker(1));
-    scenario.runForMillis(3_000);
+    scenario.waitForLeaderOtherThan(1);
+    scenario.runForMillis(4_000);
 
-    assertThat(findLeader(scenario.client, 1, scenario.partition).isSuccess()).isFalse();
-    assertThat(isConnectionRefused()).isFalse();
+    for (String softwareName : List.of("", "", "apache-kafka-java", "librdkafka")) {
+      assertThat(findLeader(createClient(softwareName), 1, scenario.partition).error())
+          .isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+    }
   }
 
   @Test
@@ -170,11 +232,9 @@ class UnconfirmedLeaderTest {
     scenario.network.heal();
     scenario.network.partition(List.of(scenario.getMachine(1)), scenario.getControllerMachines());
 
-    // The broker would refuse the connections of a client that may not ask elsewhere.
-    SimulatedClient client = createClient("librdkafka");
     for (int second = 0; second < 5; second++) {
       scenario.runForMillis(1_000);
-      assertKeepsNoClient(client);
+      assertKeepsNoClient(scenario.client);
     }
   }
 
@@ -330,9 +390,12 @@ class UnconfirmedLeaderTest {
             .toList());
   }
 
-  /** Broker 1 answers a Fetch on every connection that it accepts. */
-  private boolean isConnectionRefused() {
-    return fetchRecords(createClient(""), 0).error() == Errors.NETWORK_EXCEPTION;
+  /** The brokers beyond the cut have reported the outage, which then ends on their side. */
+  private void cutOffBrokersDuringOutage(int... brokerIds) {
+    scenario.getControllerMachines().forEach(SimulatedMachine::pause);
+    scenario.runForMillis(3_000);
+    cutOffBrokers(brokerIds);
+    scenario.getControllerMachines().forEach(SimulatedMachine::resume);
   }
 
   /** Requires an empty partition. */
