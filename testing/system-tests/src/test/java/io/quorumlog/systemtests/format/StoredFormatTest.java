@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.launcher.ClusterConfigurator;
 import io.quorumlog.launcher.ClusterManifest.NodeEntry;
+import io.quorumlog.launcher.NodeProbe;
 import io.quorumlog.launcher.TemporaryCluster;
 import io.quorumlog.systemtests.Clients;
 import io.quorumlog.systemtests.Commands;
@@ -75,8 +76,7 @@ class StoredFormatTest {
             TemporaryCluster.start(
                 1, FormatSample.BROKER_COUNT, FormatSample.createSettings(store))) {
       restoreData(cluster, "format-0.%d.zip".formatted(sampleLevel));
-      cluster.startStoppedNodes();
-      confirmBrokersStopped(cluster);
+      startAndConfirmBrokersStopped(cluster);
       try (var consumer = Clients.createConsumer(cluster, Map.of())) {
         // The bucket is still empty, so this needs the stored summary.
         assertThat(consumer.offsetsForTimes(Map.of(FormatSample.TIERED, Long.MAX_VALUE)))
@@ -217,9 +217,10 @@ class StoredFormatTest {
     // Before the start, because a node would repair what it cannot read from the others.
     checkFiles(cluster);
     long producerId = readProducerId(cluster);
-    cluster.startStoppedNodes();
     if (sampleLevel >= FeatureLevels.RECORDS_HANDOVERS) {
-      confirmBrokersStopped(cluster);
+      startAndConfirmBrokersStopped(cluster);
+    } else {
+      cluster.startStoppedNodes();
     }
 
     try (Admin admin = Clients.createAdmin(cluster)) {
@@ -236,10 +237,16 @@ class StoredFormatTest {
   }
 
   /** The sample's brokers were killed, and now start at other addresses. */
-  private static void confirmBrokersStopped(TemporaryCluster cluster) throws Exception {
+  private static void startAndConfirmBrokersStopped(TemporaryCluster cluster) throws Exception {
+    List<NodeEntry> nodes = cluster.getDirectory().readManifest().nodes();
+    cluster.getProcesses().spawnNodes(nodes);
+    Clients.waitUntil(
+        "all nodes answer",
+        () -> nodes.stream().allMatch(node -> NodeProbe.isAnswering(cluster.getDirectory(), node)));
     Commands.runQuorumlog(
             "confirm-stopped", "--bootstrap-server", cluster.getBootstrapServers(), 1, 2)
         .getSuccessfulOutput();
+    cluster.startStoppedNodes();
   }
 
   private static void raiseLevelAndRestart(TemporaryCluster cluster, Admin admin) throws Exception {
