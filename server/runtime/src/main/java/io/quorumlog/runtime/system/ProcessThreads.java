@@ -10,14 +10,20 @@ import java.nio.charset.StandardCharsets;
  * avoids streams and file channels.
  */
 final class ProcessThreads {
-  /** Covers the thread id, the name of up to 15 bytes in parentheses, and the state. */
-  private static final int STAT_PREFIX_BYTES = 32;
+  /** Covers the thread id, the name of up to 15 bytes in parentheses, and the fields to the flags. */
+  private static final int STAT_PREFIX_BYTES = 128;
+
+  /** Among the fields after the name. */
+  private static final int FLAGS_INDEX = 6;
+
+  /** The kernel's PF_EXITING, PF_DUMPCORE and PF_SIGNALED. */
+  private static final long DYING_FLAGS = 0x4 | 0x200 | 0x400;
 
   private ProcessThreads() {}
 
   /**
    * Returns whether a thread of {@code pid} runs or waits for a core. That is false for a process
-   * that is stopped, frozen or blocked, and without procfs.
+   * that is stopped, frozen, blocked or dying, and without procfs.
    */
   static boolean hasRunnableThread(long pid) {
     File[] threadDirectories = new File("/proc", pid + "/task").listFiles();
@@ -31,10 +37,19 @@ final class ProcessThreads {
     return false;
   }
 
+  /** A thread that writes a core file runs too, for seconds after its process has failed. */
+  static boolean showsRunnableThread(String statPrefix) {
+    int nameEndIndex = statPrefix.lastIndexOf(')');
+    return statPrefix.startsWith(") R", nameEndIndex)
+        && (Long.parseLong(statPrefix.substring(nameEndIndex + 2).split(" ")[FLAGS_INDEX])
+                & DYING_FLAGS)
+            == 0;
+  }
+
   private static boolean isRunnable(File threadDirectory) {
     try (var input = new FileInputStream(new File(threadDirectory, "stat"))) {
-      var prefix = new String(input.readNBytes(STAT_PREFIX_BYTES), StandardCharsets.ISO_8859_1);
-      return prefix.startsWith(") R", prefix.lastIndexOf(')'));
+      return showsRunnableThread(
+          new String(input.readNBytes(STAT_PREFIX_BYTES), StandardCharsets.ISO_8859_1));
     } catch (IOException _) {
       // The thread has exited.
       return false;

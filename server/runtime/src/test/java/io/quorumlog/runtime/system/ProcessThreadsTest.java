@@ -27,6 +27,14 @@ class ProcessThreadsTest {
     assertThat(ProcessThreads.hasRunnableThread(process.pid())).isFalse();
   }
 
+  @Test
+  void ignoresThreadThatWritesCoreFile() {
+    String statFormat = "4321 (a) R b) R 1 4321 4321 0 -1 %d 120 0 0";
+
+    assertThat(ProcessThreads.showsRunnableThread(statFormat.formatted(0x400040))).isTrue();
+    assertThat(ProcessThreads.showsRunnableThread(statFormat.formatted(0x400640))).isFalse();
+  }
+
   private static void waitForRunnableState(Process process, boolean isRunnable)
       throws InterruptedException {
     while (ProcessThreads.hasRunnableThread(process.pid()) != isRunnable) {
