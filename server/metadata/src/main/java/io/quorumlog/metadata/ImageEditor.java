@@ -156,8 +156,13 @@ final class ImageEditor {
         security = changes.isEmpty() ? security : security.applyChanges(changes);
       }
       case ChangeBroker change -> changeBroker(change);
-      case MetadataRecord.SetRecoveryStates(List<RecoveryState> states) ->
-          recoveryStates = recoveryStates.replaceStates(states);
+      case MetadataRecord.SetRecoveryStates(List<RecoveryState> states) -> {
+        if (features.level() < FeatureLevels.TRANSACTION_RECOVERY
+            && states.stream().anyMatch(state -> state.restoredLeaderEpoch() != null)) {
+          throw createViolation("records a restore at feature level " + features.level());
+        }
+        recoveryStates = recoveryStates.replaceStates(states);
+      }
       case MetadataRecord.SetRecoveryHistories(List<RecoveryHistory> histories) ->
           recoveryStates = recoveryStates.replaceHistories(histories);
       case MetadataRecord.SetWalPositions(Map<Integer, Long> positionsByBrokerId) ->
