@@ -10,7 +10,9 @@ import java.nio.charset.StandardCharsets;
  * avoids streams and file channels.
  */
 final class ProcessThreads {
-  /** Covers the thread id, the name of up to 15 bytes in parentheses, and the fields to the flags. */
+  /**
+   * Covers the thread id, the name of up to 15 bytes in parentheses, and the fields to the flags.
+   */
   private static final int STAT_PREFIX_BYTES = 128;
 
   /** Among the fields after the name. */
