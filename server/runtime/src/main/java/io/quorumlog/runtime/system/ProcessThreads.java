@@ -43,7 +43,7 @@ final class ProcessThreads {
   static boolean showsRunnableThread(String statPrefix) {
     int nameEndIndex = statPrefix.lastIndexOf(')');
     return statPrefix.startsWith(") R", nameEndIndex)
-        && (Long.parseLong(statPrefix.substring(nameEndIndex + 2).split(" ")[FLAGS_INDEX])
+        && (Long.parseLong(statPrefix.substring(nameEndIndex + 2).split(" ", -1)[FLAGS_INDEX])
                 & DYING_FLAGS)
             == 0;
   }
