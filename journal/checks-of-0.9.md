@@ -60,7 +60,7 @@ A model-run review that had written none of these tests read what they lost betw
 Four older tests were weak or fragile.
 
 - **`SlowDiskOperator`** now acts only outside the faults, and only if over a quarter of the slow broker's heartbeats exceed the limit. It reads the broker's own measurement, so it cannot show a wrong one. Slow brokers are rare in seeded runs: 2 in 400 seeds, of which one got a new disk.
-  **Open:** at 28953d8ea, `bin/simulate --seed 253` now fails, alone among 500. A broker with a slow disk needs 64 s for its controlled shutdown, and syncs 38 times a second throughout, presumably for a running checkpoint. With a new disk for every slow broker, as before, it passes.
+  **Open:** at 28953d8ea, `bin/simulate --seed 253` now fails, alone among 500. A broker with a slow disk needs 64 s for its controlled shutdown, because [it keeps appending](bugs/shutdown-waits-for-idle-wal.md). With a new disk for every slow broker, as before, it passes.
 - **`CatchUpTest`** passed its three copy-rate cases by luck: on 50 seeds they failed 69 times. A trace showed that the window was right. Rotations of 64 KiB WAL files stalled the copy for up to 100 ms, and capped its rate near three times the minimum, which was also the test's limit.
   That would explain the earlier result of 0.36. With one WAL file for the copy, 100 seeds pass, with one limit tightened to a quarter, and so does the rebuild's case. In 1 of 100 seeds, a restarted follower joins 95 of 100 partitions before the others, which was not diagnosed.
 - **`SeededInputTest`**, `target=metadata, seed=0`, fails on the parent of 930b74bd with "handovers needs feature level 6, but is encoded at level=5", and passes on that commit.
@@ -68,3 +68,34 @@ Four older tests were weak or fragile.
 
 The review also found [a remaining scan of the tombstones](bugs/expiration-scanned-tombstones.md) and [intact disks that counted as rolled back](bugs/lost-history-counted-as-copy.md).
 `spec/committed-epoch.pml` and `spec/repeated-commit.pml` now model the marker's record of a reused epoch and the epoch increment of a checked commit. Both rules pass, and each of eight wrong variants fails.
+
+## The tests that changed after 19edbe5e
+
+A second model-run review, which had written none of these changes, read every changed test and checker up to cd9422bb3. The verdicts rest on reading, and the restored checks were run.
+
+| Test | Verdict |
+|---|---|
+| `RecreatedTopicTest` | **Restored.** The lower leader epoch runs again, at level 8 |
+| `MetadataHeapLimitTest` | **Restored.** Its replacement unregistered the broker first. Without that the broker stays fenced, but **its heap still blocks all new metadata** |
+| `CommitOrderTest` | **Restored in part.** Its default client became Java, so an unnamed client has new cases with other clients' commits in between. **Weaker, as the product is:** behind a proxy that terminates TCP, that client's overtaken commit now applies |
+| `StarvedFleetTest` | **Restored:** no slow broker at any time, the loss of the leaderships, no early failback, and their return. The deleted case tested a change that was undone |
+| `SlowMachineTest` | **Restored:** the slow follower stays outside the ISR. Its bound on the lag is gone with the wait that it tested, and the new bound on latency uses WAL files of 4 MiB |
+| `BacklogMemoryTest`, `BareMajorityTest`, `FalseFencingTest`, `GroupMemoryTest`, `TransactionTest`'s librdkafka case | **Former expected failures that pass in a narrower form:** with repeated fetches, 512-byte allocation units, a running watchdog, a leaked group's name, and no offsets between loss and regain. The third and the last keep their old form as an expected failure |
+| `TransactionTest`'s regained partitions | Follows the product: two accepted commits are now refused. Three new cases keep a check of acceptance and refusal without an interim commit |
+| `UnconfirmedLeaderTest` | Follows the product: only Java is still sent away in an outage with one failed follower. The other clients are checked behind a cut. `acceptsNoConnectionWhileIsolated` is an expected failure again |
+| `CatchUpTest` | A changed fixture and a tighter limit. The copy's rate is no longer checked across WAL rotations |
+| `SlowDiskOperator`, `ProducerWorkload`, `IncompleteCheckpointTest`, `TierProofTest`, `ProducerSpillTest`, `SlowControllerTest`, `IsrProposalTest`, `RecoverCommandTest`, `AuditLogTest`, `CoordinatorLookupTest`, `TransactionCoordinatorTest`, `CopiedDiskTest`, `DamagedInodeTest` | Stricter, or more cases with the old ones unchanged in effect |
+| `SystemSharedMemoryTest`, `StoredFormatTest`, `SequenceReuseTest`, the two mutants, the other tests and fixtures | As strict. The deletion of orphans is an explicit call, and the brokers' confirmation precedes the wait for their start |
+
+It added these expected failures, and read the cause of each failure.
+
+| Test | Failure |
+|---|---|
+| `KafkaJsTransactionTest.commitsNoLateBatchOfAbortedTransaction` | The aborted record is committed. The next transaction's own send fails with OUT_OF_ORDER_SEQUENCE_NUMBER, so this needs an application that commits after that error |
+| `RestoredTransactionTest.fencedProducerStaysFencedAfterRestoreWithoutMetadataRecovery` | The fenced producer adds a partition |
+| `CommitOrderTest.dropsOvertakenCommitOfUnnamedClientBehindProxy` | The offset returns from 20 to 10 |
+| `SlowDiskShutdownTest.exitsWhileWritesContinue` | The broker still runs after 60 s |
+| `ConcurrentStopTest.staysWritableIfBothChecksPrecedeTheStops` | NOT_ENOUGH_REPLICAS after two approved stops |
+| `TierProofTest.evictsRecordsAfterUndoneCompactionOfHigherLeaderEpoch` | No eviction in 60 s, **at level 9 as at level 8**. With 6 s between the pairs of elections, both levels pass |
+| `MetadataHeapLimitTest.admitsMetadataAfterExitOfEmptyBrokerWhoseHeapCannotHoldIt` | POLICY_VIOLATION, although that process has exited without a registration |
+| `TransactionTest.acceptsOffsetOfKafkaJsAfterGroupReturnsToEarlierCoordinator` | The connection is closed |

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommitOrderTest {
   private final CoordinatorFixture fixture = new CoordinatorFixture();
@@ -206,6 +207,48 @@ class CommitOrderTest {
 
     fixture.connectionOpenNanos = connections[abandonedIndex];
     client.startCommit(0, 10, "").isAbandoned = true;
+    fixture.runForMillis(1000);
+
+    assertThat(client.readOffset(0)).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "40, false", "1, true"})
+  void dropsOvertakenCommitOfUnnamedClientAfterThoseOfOtherClients(
+      int otherCount, boolean changesCoordinator) {
+    fixture.clientSoftwareName = "";
+    long oldConnection = openConnection();
+    assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
+    if (changesCoordinator) {
+      fixture.failOver();
+    }
+    for (int index = 0; index < otherCount; index++) {
+      fixture.clientId = "other-" + index;
+      assertThat(commitOffset(openConnection(), 0, 25)).isTrue();
+    }
+
+    fixture.clientId = "client";
+    fixture.connectionOpenNanos = oldConnection;
+    client.startCommit(0, 30, "").isAbandoned = true;
+    fixture.runForMillis(1000);
+
+    assertThat(client.readOffset(0)).isEqualTo(25);
+  }
+
+  /** The proxy terminates TCP, and closes its connection 500 ms after it forwards the commit. */
+  @Test
+  @ExpectedToFail(
+      value = "the proxy answers the probe, so the commit looks like one of a connection pool",
+      withExceptions = AssertionError.class)
+  void dropsOvertakenCommitOfUnnamedClientBehindProxy() {
+    fixture.clientSoftwareName = "";
+    long oldConnection = openConnection();
+    commitOffset(openConnection(), 0, 20);
+
+    fixture.connectionOpenNanos = oldConnection;
+    var call = client.startCommit(0, 10, "");
+    fixture.runForMillis(500);
+    call.isAbandoned = true;
     fixture.runForMillis(1000);
 
     assertThat(client.readOffset(0)).isEqualTo(20);

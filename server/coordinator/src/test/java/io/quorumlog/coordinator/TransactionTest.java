@@ -574,6 +574,29 @@ class TransactionTest {
     assertThat(readStableOffset()).isEqualTo(2);
   }
 
+  /** KafkaJS keeps one connection to each broker, and does not repeat TxnOffsetCommit. */
+  @Test
+  @ExpectedToFail(
+      value = "the offset may be a delayed one that precedes the interim coordinator's",
+      withExceptions = AssertionError.class)
+  void acceptsOffsetOfKafkaJsAfterGroupReturnsToEarlierCoordinator() {
+    fixture.isKafkaJs = true;
+    var kafkaJs = startInstance(fixture, "kafkajs", /* usesVersion2= */ false);
+    long connectionNanos = fixture.openConnection();
+    fixture.runForMillis(1);
+    fixture.failOver();
+    kafkaJs.sendOffset(1).maybeThrow();
+    fixture.failOver();
+    fixture.failOver();
+
+    fixture.connectionOpenNanos = connectionNanos;
+    var call = kafkaJs.startOffsetCommit(2);
+    fixture.runForMillis(1000);
+
+    assertThat(call.isConnected()).isTrue();
+    assertThat(TransactionClient.waitForOffsetCommit(call)).isEqualTo(Errors.NONE);
+  }
+
   /** The delays cover every order of the verification, the decision and the marker. */
   @Test
   void offsetsThatRaceWithAnAbortDoNotStayPending() {

@@ -3,21 +3,33 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.coordinator.state.ProducerIdentity;
+import io.quorumlog.simulation.client.CommittedReader;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
 import io.quorumlog.simulation.client.TransactionRequests;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * KafkaJS uses one connection to each broker, and repeats neither EndTxn nor TxnOffsetCommit. Each
@@ -25,6 +37,7 @@ import org.junit.jupiter.api.Test;
  */
 class KafkaJsTransactionTest {
   private static final int KAFKAJS_VERSION = 1;
+  private static final int KAFKAJS_PRODUCE_VERSION = 7;
 
   /** The transactional id and the group, which therefore have one coordinator. */
   private static final String KEY = "billing";
@@ -106,18 +119,96 @@ class KafkaJsTransactionTest {
         .isEqualTo(Errors.NETWORK_EXCEPTION);
   }
 
+  /** KafkaJS keeps the connection of a timed-out request, and reuses the sequence of its batch. */
+  @Test
+  @ExpectedToFail(
+      value = "a late batch on a live connection equals the first of the next transaction",
+      withExceptions = AssertionError.class)
+  void commitsNoLateBatchOfAbortedTransaction() {
+    int leaderId = coordinatorId % 5 + 1;
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    scenario.<Long>callClient(callback -> client.createProducerId(leaderId, callback)).getResult();
+    TopicPartition partition = scenario.cluster.createPartition("payments", List.of(leaderId));
+    addPartition(partition);
+    scenario.network.delayConnections(
+        scenario.cluster.getClientMachine(), scenario.getMachine(leaderId), Duration.ofSeconds(3));
+    startFirstBatch(partition, "aborted");
+    scenario.runForMillis(1000);
+    endTransaction(false);
+    scenario.runForMillis(500);
+
+    addPartition(partition);
+    // This send fails if the late batch has taken its sequence. KafkaJS still permits a commit.
+    startFirstBatch(partition, "next").waitForResult();
+    endTransaction(true);
+    scenario.runForMillis(1000);
+
+    var reader = new CommittedReader(scenario.client, partition, 1 << 20);
+    scenario
+        .<FetchResponseData.PartitionData>callClient(
+            callback -> reader.fetchValues(scenario.cluster.getLeaderId(partition), "", callback))
+        .getResult();
+    assertThat(reader.getValues()).doesNotContain("aborted");
+  }
+
+  private void addPartition(TopicPartition partition) {
+    scenario
+        .<Boolean>callClient(
+            callback -> requests.addPartition(coordinatorId, producer, partition, callback))
+        .getResult();
+  }
+
+  private Pending<Outcome<ProduceResponseData>> startFirstBatch(
+      TopicPartition partition, String value) {
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    MemoryRecords records =
+        MemoryRecords.withTransactionalRecords(
+            Compression.NONE,
+            producer.producerId(),
+            producer.epoch(),
+            0,
+            new SimpleRecord(client.getWallClockMillis(), bytes, bytes));
+    // The other clients with this Produce version send -1.
+    records.batches().forEach(batch -> batch.setPartitionLeaderEpoch(0));
+    var request =
+        new ProduceRequestData().setTransactionalId(KEY).setAcks((short) -1).setTimeoutMs(30_000);
+    request
+        .topicData()
+        .add(
+            new TopicProduceData()
+                .setName(partition.topic())
+                .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+    return scenario.startOperation(
+        callback ->
+            client.sendRequest(
+                scenario.cluster.getLeaderId(partition),
+                request,
+                KAFKAJS_PRODUCE_VERSION,
+                ProduceResponseData.class,
+                callback));
+  }
+
+  private void endTransaction(boolean isCommit) {
+    Errors.forCode(startEnd(client, isCommit).waitForResult().getResult().errorCode()).maybeThrow();
+  }
+
   private Outcome<Long> readStableOffset() {
     return scenario.callClient(
         callback -> requests.readStableOffset(coordinatorId, KEY, scenario.partition, callback));
   }
 
   private Pending<Outcome<EndTxnResponseData>> startCommit(SimulatedClient sender) {
+    return startEnd(sender, true);
+  }
+
+  private Pending<Outcome<EndTxnResponseData>> startEnd(SimulatedClient sender, boolean isCommit) {
     var request =
         new EndTxnRequestData()
             .setTransactionalId(KEY)
             .setProducerId(producer.producerId())
             .setProducerEpoch(producer.epoch())
-            .setCommitted(true);
+            .setCommitted(isCommit);
     return scenario.startOperation(
         callback ->
             sender.sendRequest(

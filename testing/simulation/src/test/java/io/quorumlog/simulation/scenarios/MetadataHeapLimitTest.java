@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The node with the smallest heap limits the metadata that clients can create. */
 class MetadataHeapLimitTest {
@@ -64,19 +65,35 @@ class MetadataHeapLimitTest {
   }
 
   @Test
+  void keepsEmptyBrokerFencedWhoseHeapCannotHoldMetadata() {
+    createMetadataBeyondSmallHeap();
+    scenario.crashAndFence(5);
+
+    restartEmptyWithSmallHeap(5);
+
+    assertThat(scenario.cluster.isFenced(5)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the refused process's heap counts for the previous registration of its node id",
+      withExceptions = AssertionError.class)
+  void admitsMetadataAfterExitOfEmptyBrokerWhoseHeapCannotHoldIt() {
+    createMetadataBeyondSmallHeap();
+    scenario.crashAndFence(5);
+
+    restartEmptyWithSmallHeap(5);
+
+    assertThat(createQuotas(100)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void refusesAddedBrokerWhoseHeapCannotHoldMetadata() {
-    for (int index = 0;
-        MetadataFootprint.estimateImage(scenario.cluster.getImage()) < HEAP_BYTES;
-        index++) {
-      createQuotas(index).maybeThrow();
-    }
+    createMetadataBeyondSmallHeap();
     scenario.crashAndFence(5);
     new RecoveryScenario(scenario).confirmStoppedAndUnregister(5);
-    scenario.getDisk(5).wipe();
-    scenario.simulator.allowHalts(
-        halt -> String.valueOf(halt.cause().getMessage()).endsWith("give node.id=5 more memory"));
 
-    restartWithSmallHeap(scenario.cluster.getBroker(5));
+    restartEmptyWithSmallHeap(5);
 
     assertThat(scenario.cluster.getImage().getBroker(5)).isNull();
     assertThat(createQuotas(100)).isEqualTo(Errors.NONE);
@@ -148,6 +165,22 @@ class MetadataHeapLimitTest {
             new AdminRequests(scenario.client, 1)
                 .changeConfig(
                     new ConfigResource(ConfigResource.Type.TOPIC, "wide"), key, value, callback));
+  }
+
+  private void createMetadataBeyondSmallHeap() {
+    for (int index = 0;
+        MetadataFootprint.estimateImage(scenario.cluster.getImage()) < HEAP_BYTES;
+        index++) {
+      createQuotas(index).maybeThrow();
+    }
+  }
+
+  private void restartEmptyWithSmallHeap(int brokerId) {
+    scenario.getDisk(brokerId).wipe();
+    String advice = "give node.id=%d more memory".formatted(brokerId);
+    scenario.simulator.allowHalts(
+        halt -> String.valueOf(halt.cause().getMessage()).endsWith(advice));
+    restartWithSmallHeap(scenario.cluster.getBroker(brokerId));
   }
 
   private void restartWithSmallHeap(ClusterNode node) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A producer that was fenced after the backup, and outlives the restore of all nodes. */
 class RestoredTransactionTest {
@@ -25,6 +26,31 @@ class RestoredTransactionTest {
   void fencedProducerStaysFencedAfterRestoreInPlace() throws IOException {
     var metadataLoss = new MetadataLoss(scenario);
     ProducerIdentity predecessor = startInstance();
+    ProducerIdentity successor = restoreNodesAfterStartOfInstance(metadataLoss);
+    metadataLoss.recoverMetadata(Set.of());
+    startNodes();
+
+    assertThat(addPartition(predecessor)).isEqualTo(Errors.PRODUCER_FENCED);
+    ProducerIdentity restarted = startInstance();
+    assertThat(restarted).isNotEqualTo(successor);
+    assertThat(addPartition(restarted)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only recover-metadata distinguishes a restore of all nodes from a restart",
+      withExceptions = AssertionError.class)
+  void fencedProducerStaysFencedAfterRestoreWithoutMetadataRecovery() {
+    var metadataLoss = new MetadataLoss(scenario);
+    ProducerIdentity predecessor = startInstance();
+    restoreNodesAfterStartOfInstance(metadataLoss);
+    startNodes();
+
+    assertThat(addPartition(predecessor)).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  /** Returns the instance that has started after the backup. Leaves all nodes stopped. */
+  private ProducerIdentity restoreNodesAfterStartOfInstance(MetadataLoss metadataLoss) {
     for (int brokerId = 1; brokerId <= 3; brokerId++) {
       ClusterNode broker = scenario.cluster.getBroker(brokerId);
       broker.shutDown();
@@ -33,24 +59,20 @@ class RestoredTransactionTest {
     List<ClusterNode> nodes = scenario.cluster.getNodes();
     List<SimulatedDisk.Snapshot> backups =
         nodes.stream().map(node -> node.getMachine().getDisk().takeSnapshot()).toList();
-    scenario.startStoppedNodes();
-    scenario.waitUntilConverged();
-    scenario.runForMillis(2000);
+    startNodes();
     ProducerIdentity successor = startInstance();
 
     metadataLoss.emptyControllers();
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).getMachine().getDisk().restoreSnapshot(backups.get(index));
     }
-    metadataLoss.recoverMetadata(Set.of());
+    return successor;
+  }
+
+  private void startNodes() {
     scenario.startStoppedNodes();
     scenario.waitUntilConverged();
     scenario.runForMillis(2000);
-
-    assertThat(addPartition(predecessor)).isEqualTo(Errors.PRODUCER_FENCED);
-    ProducerIdentity restarted = startInstance();
-    assertThat(restarted).isNotEqualTo(successor);
-    assertThat(addPartition(restarted)).isEqualTo(Errors.NONE);
   }
 
   private ProducerIdentity startInstance() {

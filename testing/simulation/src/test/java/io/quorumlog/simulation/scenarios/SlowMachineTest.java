@@ -201,6 +201,7 @@ class SlowMachineTest {
     }
     assertThat(limited.getLog(1).getHighWatermark() - limited.getLog(2).getEndOffset())
         .isGreaterThan(200);
+    assertThat(limited.getState().isInSync(2)).isFalse();
 
     limited.crashAndFence(3);
     limited.waitForIsr(1, 2);

@@ -69,6 +69,7 @@ class StarvedFleetTest {
     produceForSeconds(6);
     assertThat(scenario.cluster.getImage().getSlowBrokerIds()).containsExactly(23);
     assertThat(countIsrMembers(partitions.getLast())).isEqualTo(2);
+    assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isNotEqualTo(23);
 
     // Without its leaderships the machine has less work, from which less time is stolen.
     scenario.getMachine(23).setStealPercent(40);
@@ -92,6 +93,11 @@ class StarvedFleetTest {
       produceForSeconds(1);
       assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isNotEqualTo(23);
     }
+    assertThat(scenario.getEventCount("controller.failback")).isZero();
+
+    scenario.getMachine(23).setStealPercent(10);
+    produceForSeconds(12);
+    assertThat(scenario.cluster.getLeaderId(partitions.getLast())).isEqualTo(23);
   }
 
   @Test
@@ -101,6 +107,7 @@ class StarvedFleetTest {
 
     assertThat(partitions).allMatch(partition -> countIsrMembers(partition) == 3);
     assertThat(scenario.cluster.getImage().getSlowBrokerIds()).isEmpty();
+    assertThat(scenario.getEventCount("controller.broker_slow")).isZero();
   }
 
   @Test

@@ -185,6 +185,17 @@ class TierProofTest {
     assertThat(readCommittedKeys()).isEqualTo(keys);
   }
 
+  /** A restore skips one leader epoch per second, and these elections use more. */
+  @Test
+  @ExpectedToFail("an undone object of a higher leader epoch stops evictions")
+  void evictsRecordsAfterUndoneCompactionOfHigherLeaderEpoch() {
+    startCluster(new TierScenario());
+
+    evictRecordsAfterUndoneCompaction(/* leaderSwapCount= */ 20);
+
+    assertThat(readCommittedKeys()).hasSize(12);
+  }
+
   @Test
   void neverServesCommitThatRestoreHasUndone() {
     startCluster(new TierScenario());
@@ -535,8 +546,16 @@ class TierProofTest {
 
   /** Returns the objects that were uploaded after the compaction, which the restore has undone. */
   private List<StoredObject> evictRecordsAfterUndoneCompaction() {
+    return evictRecordsAfterUndoneCompaction(/* leaderSwapCount= */ 0);
+  }
+
+  private List<StoredObject> evictRecordsAfterUndoneCompaction(int leaderSwapCount) {
     scenario.produceValues(createKeyedValues(IntStream.range(0, 12), "old"));
     Runnable restoreBackup = backUpNodes();
+    for (int count = 0; count < leaderSwapCount; count++) {
+      tier.moveReplicas(2, 1, 3);
+      tier.moveReplicas(1, 2, 3);
+    }
     enableCompaction();
     scenario.produceValues(createKeyedValues(IntStream.of(0, 2, 4, 6, 8, 10), "new"));
     waitForRecordCount(12);
