@@ -8,14 +8,12 @@
 
 **Fix.** An intact majority of the newest set also ends that wait. The quorum rule is unchanged.
 
-Restarted controllers still waited 2 s while most of the newest witnesses were down. They could not tell that from a rollback of all their disks while the witnesses reconnect, which takes up to 1.6 s.
-At level 9, `RestartProof` keeps each voter's synced position in shared memory, and a majority whose logs have those positions waits only 300 ms.
-A first version did not wait at all, and chose partition leaders before the live brokers had reconnected. The proof covers no vote, so it counts in no quorum.
-A start without a proof clears the entry, or the second start on an old image would pass.
+Still open: restarted controllers wait 2 s while most of the newest witnesses are down. They cannot tell that from a rollback of all their disks while the witnesses reconnect, which takes up to 1.6 s.
 
-Still open: a reboot clears that memory, so the wait remains after one.
+**An attempt that was undone.** With 2a2f5945, each voter kept its synced position in shared memory, and a majority whose logs had those positions waited only 300 ms. With the wait raised to 10 s, a takeover took 1.15 s instead of 9.81.
+A model-run test then found two regressions on real processes:
 
-**Cost.** If more disks are rolled back than the quorum tolerates, a longer log that only former witnesses hold can be missed. Each controller leaves one page in `/dev/shm`.
+- An abandoned directory keeps its proof. Four controllers that returned to their old directories elected before the intact nodes connected, and lost committed metadata in four of five runs. No local state can show that a voter has run on another machine since.
+- A controller's start deleted the proof of a broker in another container with the same `/dev/shm`. Two brokers in such containers still do that to each other, which only makes them wait as after a power loss.
 
-**Test.** `WitnessTest.electsRestartedVotersPromptlyWhileUncommittedEntryReplacesFailedWitnesses`, `electsRestartedVotersPromptlyWhileMostWitnessesAreDown` and `waitsForWitnessesIfAllVotersAreRolledBackWithoutReboot`.
-The open case is marked as expected to fail beside them.
+**Test.** `WitnessTest.electsRestartedVotersPromptlyWhileUncommittedEntryReplacesFailedWitnesses`. The open case is marked as expected to fail beside it.

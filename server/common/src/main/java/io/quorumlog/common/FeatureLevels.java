@@ -102,9 +102,6 @@ public final class FeatureLevels {
   /** The lowest level at which a standby tells the leader how much of the log it has applied. */
   public static final int REPORTS_APPLIED_OFFSET = 9;
 
-  /** The lowest level at which a voter keeps the synced end of its log in shared memory. */
-  public static final int VOTER_RESTART_PROOFS = 9;
-
   /** The lowest level at which a replication frame states its sender's shortage of CPU time. */
   public static final int REPORTS_CPU_PRESSURE = 7;
 

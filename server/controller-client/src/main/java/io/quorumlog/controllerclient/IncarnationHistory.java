@@ -107,7 +107,6 @@ public final class IncarnationHistory {
         runtime
             .getSharedMemory()
             .createEntry(directoryId, new SharedMemory.Entry(incarnationId, recoveredWalPosition));
-    runtime.getSharedMemory().deleteOrphanedEntries(directoryId);
     scheduleDeviceCheck();
   }
 

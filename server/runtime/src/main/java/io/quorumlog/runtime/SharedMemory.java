@@ -24,12 +24,6 @@ public interface SharedMemory {
    */
   LongConsumer createEntry(UUID directoryId, Entry entry);
 
-  /**
-   * Removes the entries of deleted directories, and those of this path but {@code directoryId}'s.
-   * Entries of other containers look the same, so only brokers call it. Blocks.
-   */
-  default void deleteOrphanedEntries(UUID directoryId) {}
-
   /** Removes the entry of {@code directoryId}, if there is one. Blocks. */
   void deleteEntry(UUID directoryId);
 }

@@ -72,8 +72,7 @@ class RecoverCommandTest {
         Thread.sleep(1000);
       }
     }
-    // The controller keeps its file after a clean stop too.
-    assertThat(listSharedMemoryFiles()).hasSize(1 + (stopsCleanly ? 0 : 3));
+    assertThat(listSharedMemoryFiles()).hasSize(stopsCleanly ? 0 : 3);
 
     startNodes(1, 2);
 
@@ -374,7 +373,7 @@ class RecoverCommandTest {
     }
   }
 
-  /** Returns the files of this cluster's nodes, each of which names its data directory. */
+  /** Returns the files of this cluster's brokers, each of which names its data directory. */
   private List<Path> listSharedMemoryFiles() throws Exception {
     List<Path> files = new ArrayList<>();
     try (DirectoryStream<Path> paths =

@@ -1,7 +1,5 @@
 package io.quorumlog.raft.cluster;
 
-import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 
 /** What is known about whether a voter still has the votes and entries that it acknowledged. */
@@ -14,12 +12,5 @@ public enum DiskTrust {
   UNVERIFIED,
   /** The disk was found empty or damaged. */
   @WireTag(2)
-  LOST_DATA,
-  /**
-   * The log still has every entry that the previous process had synced. In a quorum this counts as
-   * {@link #UNVERIFIED}, since the proof does not cover votes.
-   */
-  @WireTag(3)
-  @Since(FeatureLevels.VOTER_RESTART_PROOFS)
-  LOG_PROVEN
+  LOST_DATA
 }

@@ -51,13 +51,6 @@ public record QuorumRule(VoterSet voters, List<List<Integer>> witnessSets) {
     return Collections.frequency(voterTrust, DiskTrust.VERIFIED) >= voters.getMajoritySize();
   }
 
-  /** Returns whether a majority of voters is known to have lost no entry. */
-  public boolean isCompleteMajority(Collection<DiskTrust> voterTrust) {
-    return Collections.frequency(voterTrust, DiskTrust.VERIFIED)
-            + Collections.frequency(voterTrust, DiskTrust.LOG_PROVEN)
-        >= voters.getMajoritySize();
-  }
-
   /** Returns the members of all {@link #witnessSets}. */
   public Set<Integer> collectWitnessIds() {
     Set<Integer> witnessIds = new TreeSet<>();

@@ -46,17 +46,7 @@ final class CandidacyTiming {
     boolean hasWaitedForObservers =
         (!rule.collectWitnessIds().isEmpty() && tally.haveWitnessesResponded(rule))
             || tally.hasIntactMajorityResponded(rule.witnessSets().getLast())
-            || view.nowNanos() >= getObserverWaitNanos(view, tally);
+            || view.nowNanos() >= timing.witnessConnectWaitNanos();
     return (tally.isUnanimous(rule) || hasWaitedForVoters) && hasWaitedForObservers;
-  }
-
-  /**
-   * No observer is ahead of a majority of complete logs. The short wait still lets the brokers
-   * reconnect before the first decisions.
-   */
-  private static long getObserverWaitNanos(NodeView view, VoteTally tally) {
-    return view.rule().isCompleteMajority(tally.grants().values())
-        ? view.timing().recoveryWaitNanos()
-        : view.timing().witnessConnectWaitNanos();
   }
 }

@@ -258,7 +258,6 @@ public final class QuorumMember {
   }
 
   private void handleSync() {
-    context.verification().recordSyncedPosition();
     if (leadership != null) {
       leadership.advanceCommitOffset();
     } else if (follower != null && follower.getEpoch() == context.getEpoch()) {

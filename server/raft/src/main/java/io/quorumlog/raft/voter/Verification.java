@@ -20,12 +20,10 @@ final class Verification {
 
   private final NodeRuntime runtime;
   private final MetadataLog log;
-  private final RestartProof restartProof;
   private boolean isVerified;
   private boolean isVerificationPending;
 
-  Verification(NodeRuntime runtime, MetadataLog log, UUID directoryId) {
-    this.restartProof = new RestartProof(runtime, log, directoryId);
+  Verification(NodeRuntime runtime, MetadataLog log) {
     this.runtime = runtime;
     this.log = log;
   }
@@ -45,15 +43,7 @@ final class Verification {
     if (isVerified) {
       return DiskTrust.VERIFIED;
     }
-    if (log.getState().hasLostData()) {
-      return DiskTrust.LOST_DATA;
-    }
-    return restartProof.isProven() ? DiskTrust.LOG_PROVEN : DiskTrust.UNVERIFIED;
-  }
-
-  /** See {@link RestartProof#recordSyncedPosition}. */
-  void recordSyncedPosition() {
-    restartProof.recordSyncedPosition(isVerified);
+    return log.getState().hasLostData() ? DiskTrust.LOST_DATA : DiskTrust.UNVERIFIED;
   }
 
   /** Takes effect once a record of lost data is durably cleared, so that no restart revives it. */
@@ -72,7 +62,6 @@ final class Verification {
 
   private void completeVerification() {
     isVerified = true;
-    recordSyncedPosition();
     runtime.countEvent("raft.voter_verified");
     LOG.info(
         "This voter is verified in epoch={} at syncedEndOffset={}",

@@ -84,7 +84,7 @@ record VoterContext(
         clock,
         log,
         transport,
-        new Verification(runtime, log, identity.directoryId()),
+        new Verification(runtime, log),
         new ElectionTimeouts(clock, timing));
   }
 

@@ -95,6 +95,10 @@ public final class SystemSharedMemory implements SharedMemory {
     Path path = getPath(directoryId);
     try {
       ByteBuffer mapping = createFile(path, entry);
+      deleteFiles(
+          memoryDirectory,
+          (file, dataPath) ->
+              dataPath.equals(dataDirectory) ? !file.equals(path) : Files.notExists(dataPath));
       return value -> VALUE_HANDLE.setVolatile(mapping, 0, value);
     } catch (IOException e) {
       LOG.warn(
@@ -103,15 +107,6 @@ public final class SystemSharedMemory implements SharedMemory {
           e.toString());
       return _ -> {};
     }
-  }
-
-  @Override
-  public void deleteOrphanedEntries(UUID directoryId) {
-    Path path = getPath(directoryId);
-    deleteFiles(
-        memoryDirectory,
-        (file, dataPath) ->
-            dataPath.equals(dataDirectory) ? !file.equals(path) : Files.notExists(dataPath));
   }
 
   @Override

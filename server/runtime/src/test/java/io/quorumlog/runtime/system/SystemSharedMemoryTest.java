@@ -82,9 +82,6 @@ class SystemSharedMemoryTest {
 
     SharedMemory memory = openMemory("data");
     memory.createEntry(DIRECTORY_ID, ENTRY);
-    assertThat(listFiles()).hasSize(4);
-    memory.deleteOrphanedEntries(DIRECTORY_ID);
-    assertThat(memory.readEntry(DIRECTORY_ID)).isEqualTo(ENTRY);
     memory.deleteEntry(DIRECTORY_ID);
 
     assertThat(listFiles()).hasSize(1);
