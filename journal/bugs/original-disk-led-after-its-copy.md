@@ -8,6 +8,12 @@
 
 **Fix.** Such a history always means a rollback, and the second condition is deleted. One intact directory had such a history too: that of a process which found no space for the file `incarnations`. Once it has registered, it deletes the outdated file, which needs no space and only costs a proof.
 
-**Cost.** The file keeps 256 processes. A broker whose starts fail that often in a row, after it has opened its logs, counts as rolled back, and its unreplicated partitions then need `recover`.
+A model-run test of that fix found three more intact directories that then needed `recover`:
 
-**Tests.** `CopiedDiskTest.electsNoOriginalAfterItsConfirmedCopyHasAcknowledgedRecords`, and `electsDisksThatHadNoSpaceForTheirProcessesUntilAPowerLoss` for the full disk.
+| Case | Outcome |
+|---|---|
+| 257 starts in a row failed before the registration, and displaced the registered process from the file | Repaired: a run of processes that left the WAL unchanged loses its middle entries |
+| 0.8.0 had last run on a full disk | Repaired: the rule needs a last process of 0.9.0 |
+| The file's inode was damaged, so it could be neither replaced nor deleted, and `e2fsck` then brought back its old contents | Open. `recover` returns all records |
+
+**Tests.** `CopiedDiskTest.electsNoOriginalAfterItsConfirmedCopyHasAcknowledgedRecords`, and `electsDisksThatHadNoSpaceForTheirProcessesUntilAPowerLoss` for the full disk, and `electsIntactDisksAfterMoreUnregisteredProcessesThanTheirHistoriesKeep`.

@@ -196,7 +196,23 @@ public final class IncarnationHistory {
             runtime.getDisk().getPath());
       }
     }
-    return List.copyOf(all.subList(Math.max(0, all.size() - MAX_PREDECESSOR_COUNT), all.size()));
+    if (all.size() > MAX_PREDECESSOR_COUNT) {
+      all.remove(findExpendableIndex(all));
+    }
+    return List.copyOf(all);
+  }
+
+  /**
+   * Processes that fail before they register leave the WAL unchanged, so the last registered one
+   * begins the final run of entries with the same recovered position. A long run loses its middle.
+   */
+  private int findExpendableIndex(List<EndedIncarnation> history) {
+    int runIndex = history.size() - 1;
+    while (runIndex > 0
+        && history.get(runIndex - 1).recoveredWalPosition() == recoveredWalPosition) {
+      runIndex--;
+    }
+    return runIndex > 0 ? 0 : history.size() / 2;
   }
 
   private void scheduleDeviceCheck() {

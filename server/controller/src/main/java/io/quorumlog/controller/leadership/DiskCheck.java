@@ -32,7 +32,10 @@ sealed interface DiskCheck {
     // The WAL positions of two directories are not comparable once both have been written.
     if (isOtherCopy(previous, request)
         && previous.directoryId().equals(request.directoryId())
-        && !previous.incarnationId().equals(BrokerRegistration.UNKNOWN_INCARNATION_ID)) {
+        && !previous.incarnationId().equals(BrokerRegistration.UNKNOWN_INCARNATION_ID)
+        // An earlier release could register without adding itself to the history.
+        && image.getFeatures().getBrokerRange(request.brokerId()).maxLevel()
+            >= FeatureLevels.DISK_FINGERPRINTS) {
       return new RolledBack(
           previous.walPosition(),
           "its last registered process ran on another copy of its directory");

@@ -3,7 +3,6 @@ package io.quorumlog.raft.voter;
 import io.quorumlog.raft.cluster.DiskTrust;
 import io.quorumlog.raft.log.MetadataLog;
 import io.quorumlog.runtime.NodeRuntime;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

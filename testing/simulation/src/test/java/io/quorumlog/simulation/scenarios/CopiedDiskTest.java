@@ -125,6 +125,21 @@ class CopiedDiskTest {
     scenario.assertReplicasHold("first");
   }
 
+  @Test
+  void electsIntactDisksAfterMoreUnregisteredProcessesThanTheirHistoriesKeep() {
+    scenario.produceValues("first");
+    loseAllPower();
+    for (int startCount = 0; startCount < 270; startCount++) {
+      scenario.startBrokers(1, 2, 3);
+      scenario.runForMillis(10);
+      IntStream.of(1, 2, 3).forEach(brokerId -> scenario.getMachine(brokerId).crash());
+    }
+
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold("first");
+  }
+
   /** The originals have the longer WALs, so their positions show no rollback. */
   @Test
   void electsNoOriginalInPartitionThatOnlyCopiesHaveHeld() {
