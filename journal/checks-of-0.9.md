@@ -71,13 +71,14 @@ The review also found [a remaining scan of the tombstones](bugs/expiration-scann
 
 ## The tests that changed after 19edbe5e
 
-A second model-run review, which had written none of these changes, read every changed test and checker up to cd9422bb3. The verdicts rest on reading, and the restored checks were run.
+A second model-run review, which had written none of these changes, read every changed test and checker up to 2fe633323. The verdicts rest on reading, and the restored checks were run.
 
 | Test | Verdict |
 |---|---|
 | `RecreatedTopicTest` | **Restored.** The lower leader epoch runs again, at level 8 |
 | `MetadataHeapLimitTest` | **Restored.** Its replacement unregistered the broker first. Without that the broker stays fenced, but **its heap still blocks all new metadata** |
 | `CommitOrderTest` | **Restored in part.** Its default client became Java, so an unnamed client has new cases with other clients' commits in between. **Weaker, as the product is:** behind a proxy that terminates TCP, that client's overtaken commit now applies |
+| `KcatTest` | **Restored** in `OffsetFetchErrorTest`, at level 8. Since level 9 forwards the request, no test had checked librdkafka's KAFKA_STORAGE_ERROR |
 | `StarvedFleetTest` | **Restored:** no slow broker at any time, the loss of the leaderships, no early failback, and their return. The deleted case tested a change that was undone |
 | `SlowMachineTest` | **Restored:** the slow follower stays outside the ISR. Its bound on the lag is gone with the wait that it tested, and the new bound on latency uses WAL files of 4 MiB |
 | `BacklogMemoryTest`, `BareMajorityTest`, `FalseFencingTest`, `GroupMemoryTest`, `TransactionTest`'s librdkafka case | **Former expected failures that pass in a narrower form:** with repeated fetches, 512-byte allocation units, a running watchdog, a leaked group's name, and no offsets between loss and regain. The third and the last keep their old form as an expected failure |
