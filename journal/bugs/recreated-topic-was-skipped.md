@@ -8,6 +8,7 @@
 
 **Fix.** From level 9, a deletion records the topic's last leader epoch, and a topic of that name starts above it. The client then validates its position (KIP-320), finds that its epoch ends at the log's start, and continues there.
 All three consumers now read all 30 new records. A committed offset with an old epoch is corrected in the same way by its next reader.
+The first version left out partitions that are added later. A model-run test recreated a topic with one partition and grew it to two, and 5 of 9 running consumers read nothing of the second. These now start above the deletion's epochs too.
 
 | Rejected | Why |
 |---|---|
@@ -16,6 +17,6 @@ All three consumers now read all 30 new records. A committed offset with an old 
 
 **Cost.** Four bytes for each listed deletion. With `auto.offset.reset=none`, a running consumer now gets a truncation error.
 
-**Still open** for clients without leader epochs, such as KafkaJS, whose commit equals an administrator's (`RecreatedTopicCommitTest`). The image lists only the last 1,000 deletions, and partitions that are added later start at the cluster's minimum.
+**Still open** for clients without leader epochs, such as KafkaJS, whose commit equals an administrator's (`RecreatedTopicCommitTest`). The image lists only the last 1,000 deletions.
 
-**Test.** `RecreatedTopicTest`.
+**Test.** `RecreatedTopicTest`, `TopicDeletionsTest`.

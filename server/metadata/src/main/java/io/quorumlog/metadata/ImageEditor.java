@@ -449,9 +449,9 @@ final class ImageEditor {
     int minIsr = editor.getConfig().minInSyncReplicas();
     // A new topic has a new id, so no broker can hold epochs of its partitions.
     int leaderEpoch =
-        previous.getTopic(addition.topicId()) == null
-            ? previous.getTopicDeletions().findFirstLeaderEpoch(editor.getName())
-            : minLeaderEpoch;
+        Math.max(
+            previous.getTopic(addition.topicId()) == null ? 0 : minLeaderEpoch,
+            previous.getTopicDeletions().findFirstLeaderEpoch(editor.getName()));
     for (NewPartition partition : addition.partitions()) {
       int replicaMask = (1 << partition.replicas().length) - 1;
       int elrMask =

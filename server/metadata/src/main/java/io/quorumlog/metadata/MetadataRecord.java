@@ -33,7 +33,7 @@ public sealed interface MetadataRecord {
 
   /**
    * Appends partitions to a topic, with partition epoch 0 and the leader epoch {@link
-   * ClusterImage#getMinLeaderEpoch}, or in a new topic with 0 or the {@code nextLeaderEpoch} of its
+   * ClusterImage#getMinLeaderEpoch}, or 0 in a new topic, but at least the {@code nextLeaderEpoch} of its
    * name's listed deletion. Where the ISR is below the minimum, nothing can commit, so all other
    * replicas start in the ELR.
    */

@@ -35,10 +35,10 @@ public record TopicDeletions(List<Deletion> deletions, long omittedEndOffset) {
       @Since(FeatureLevels.CONTINUES_LEADER_EPOCHS) int nextLeaderEpoch) {}
 
   /**
-   * Returns the first leader epoch of a new topic. Clients keep epochs and positions by name: they
+   * Returns the lowest leader epoch of a new partition. Clients keep epochs and positions by name: they
    * ignore metadata with a lower epoch, and check their position only after a higher one.
    */
-  int findFirstLeaderEpoch(String topicName) {
+  public int findFirstLeaderEpoch(String topicName) {
     for (Deletion deletion : deletions.reversed()) {
       if (deletion.topicName().equals(topicName)) {
         return deletion.nextLeaderEpoch();

@@ -423,7 +423,11 @@ public final class TopicAdministration implements AdminOperations {
     List<MetadataRecord> records =
         new ArrayList<>(planPartitions(topic.getId(), partitions, !growth.assignments().isEmpty()));
     if (image.getMinLeaderEpoch() > 0) {
-      records.add(markFirstEpochs(topic, growth.partitionCount(), image.getMinLeaderEpoch()));
+      int leaderEpoch =
+          Math.max(
+              image.getMinLeaderEpoch(),
+              image.getTopicDeletions().findFirstLeaderEpoch(topic.getName()));
+      records.add(markFirstEpochs(topic, growth.partitionCount(), leaderEpoch));
     }
     return new Decision<>(records, TopicResult.SUCCESS);
   }
