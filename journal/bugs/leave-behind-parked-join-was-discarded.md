@@ -6,7 +6,8 @@
 
 **Cause.** A connection's requests start in order, and those that still wait 5 s after a disconnect are discarded. The JoinGroup stayed parked, and counted as joined.
 
-**Fix.** At a disconnect, a parked JoinGroup or SyncGroup ends at once if other requests wait behind it. Ending it always was not built: a crashed member would then delay the join phase, which it does not in Kafka.
+**Fix.** At a disconnect, a parked JoinGroup or SyncGroup ends at once if a LeaveGroup waits behind it.
+The first version ended it for any waiting request. A model-run test then killed a cooperative librdkafka member with an asynchronous commit behind its JoinGroup: it no longer counted as joined, and blocked its group for 43 s (Kafka: 0.3 s).
 A parked Fetch already ends so. The other waits are for the log, the controllers or a probe, and have their own timeouts. A classic member of a `consumer` group parks nothing.
 
 **Test.** `ParkedJoinTest`.

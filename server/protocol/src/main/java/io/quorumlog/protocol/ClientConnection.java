@@ -160,8 +160,8 @@ final class ClientConnection implements ConnectionHandler {
     }
   }
 
-  boolean hasFinalRequests() {
-    return open && transportClosed && order.getWaitingCount() > 0;
+  boolean hasFinalLeaveGroup() {
+    return open && transportClosed && order.hasWaitingLeaveGroup();
   }
 
   boolean hasWaitingLeaderQuery() {

@@ -367,8 +367,8 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
-  public boolean blocksFinalRequests() {
-    return connection.hasFinalRequests();
+  public boolean blocksFinalLeaveGroup() {
+    return connection.hasFinalLeaveGroup();
   }
 
   @Override

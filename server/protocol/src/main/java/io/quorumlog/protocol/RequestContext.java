@@ -185,10 +185,10 @@ public interface RequestContext {
   }
 
   /**
-   * Returns whether the client has disconnected, and has sent requests that wait for this one. They
-   * are discarded unless this one is completed within seconds.
+   * Returns whether the client has disconnected, and has sent a LeaveGroup that waits for this request. That
+   * is discarded unless this one is completed within seconds.
    */
-  default boolean blocksFinalRequests() {
+  default boolean blocksFinalLeaveGroup() {
     return false;
   }
 

@@ -42,6 +42,10 @@ final class RequestOrder {
     return !waitingFrames.isEmpty() && waitingFrames.stream().anyMatch(RequestOrder::isLeaderQuery);
   }
 
+  boolean hasWaitingLeaveGroup() {
+    return waitingFrames.stream().anyMatch(frame -> getApiKeyId(frame) == ApiKeys.LEAVE_GROUP.id);
+  }
+
   /** Returns whether the request in {@code frame}, which has just arrived, may start now. */
   boolean canStartNow(ByteBuf frame) {
     return waitingFrames.isEmpty() && permitsStart(frame);

@@ -157,12 +157,12 @@ final class ClassicMember {
     handleDisconnect();
   }
 
-  /** A closing consumer sends its LeaveGroup behind the parked request. */
+  /** A closing consumer sends its LeaveGroup behind the parked request. A crashed one must still count as joined, or the rebalance waits for its session timeout. */
   private void handleDisconnect() {
-    if (parkedJoin != null && parkedJoin.blocksFinalRequests()) {
+    if (parkedJoin != null && parkedJoin.blocksFinalLeaveGroup()) {
       failJoin(Errors.REBALANCE_IN_PROGRESS);
     }
-    if (parkedSync != null && parkedSync.blocksFinalRequests()) {
+    if (parkedSync != null && parkedSync.blocksFinalLeaveGroup()) {
       failSync(Errors.REBALANCE_IN_PROGRESS);
     }
     resumeSession();

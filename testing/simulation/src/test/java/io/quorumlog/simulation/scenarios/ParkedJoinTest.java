@@ -2,6 +2,7 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.simulation.client.OffsetRequests;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.SimulatedClient;
 import java.time.Duration;
@@ -11,7 +12,7 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A classic member disconnects while its JoinGroup waits for a member that is busy. */
 class ParkedJoinTest {
@@ -23,8 +24,8 @@ class ParkedJoinTest {
 
   /** Without a LeaveGroup, the member counts as joined until its session expires, as in Kafka. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void startsLeaveThatWaitsBehindTheJoin(boolean sendsLeave) {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void startsLeaveThatWaitsBehindTheJoin(boolean sendsCommit, boolean sendsLeave) {
     SimulatedClient busy = scenario.cluster.createClient(Duration.ofSeconds(30));
     String busyId = joinGroup(busy, "").memberId();
     assertThat(joinGroup(busy, busyId).errorCode()).isZero();
@@ -33,6 +34,10 @@ class ParkedJoinTest {
 
     closing.sendRequest(
         coordinatorId, createJoin(closingId), JOIN_VERSION, JoinGroupResponseData.class, _ -> {});
+    if (sendsCommit) {
+      new OffsetRequests(closing, coordinatorId)
+          .commitOffset(GROUP_ID, scenario.partition, 1, _ -> {});
+    }
     if (sendsLeave) {
       var leave = new LeaveGroupRequestData().setGroupId(GROUP_ID).setMemberId(closingId);
       closing.sendRequest(coordinatorId, leave, 2, LeaveGroupResponseData.class, _ -> {});
