@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * Aborts transactions in this broker's partitions and groups for which no marker will arrive. The
  * only proof of that is the answer of every coordinator.
  *
- * <p>An unclean election of an offsets partition can lose a transaction's start, or its marker for
+ * <p>An unclean election or a restore of an offsets partition can lose a transaction's start, or its marker for
  * a group. Once there has been one, a leader checks the transactions that are open at each such
  * election and at the start of its leadership, until they have ended.
  */
@@ -67,7 +67,7 @@ public final class OrphanedTransactions implements ForcedAborts {
 
   private final Set<Candidate> candidates = new LinkedHashSet<>();
 
-  /** The offsets partitions that have had an unclean election. */
+  /** The offsets partitions that have had an unclean election, or a metadata recovery. */
   private List<Election> elections = List.of();
 
   private record Election(int partitionIndex, int leaderEpoch) {}
@@ -155,9 +155,9 @@ public final class OrphanedTransactions implements ForcedAborts {
     return IntStream.range(0, topic.getPartitionCount())
         .mapToObj(
             index -> image.getRecoveryStates().getState(new PartitionId(topic.getId(), index)))
-        .filter(state -> state.uncleanLeaderEpoch() != RecoveryState.NO_EPOCH)
+        .filter(state -> state.getLossEpoch() != RecoveryState.NO_EPOCH)
         .map(
-            state -> new Election(state.partitionId().partitionIndex(), state.uncleanLeaderEpoch()))
+            state -> new Election(state.partitionId().partitionIndex(), state.getLossEpoch()))
         .toList();
   }
 

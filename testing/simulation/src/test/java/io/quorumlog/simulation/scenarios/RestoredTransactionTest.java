@@ -2,14 +2,21 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.broker.BrokerNode;
+import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.state.ProducerIdentity;
+import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.TransactionRequests;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -73,6 +80,62 @@ class RestoredTransactionTest {
     scenario.startStoppedNodes();
     scenario.waitUntilConverged();
     scenario.runForMillis(2000);
+  }
+
+  /** The backup of the offsets partition precedes the transaction, and needs no unclean election. */
+  @Test
+  void abortsTransactionThatTheRestoredCoordinatorLacks() throws IOException {
+    var restore = new Scenario(Scenario.createBuilder().setting("offsets.topic.num.partitions", 1));
+    var metadataLoss = new MetadataLoss(restore);
+    int[] offsetsReplicaIds = getTopic(restore, TopicImage.OFFSETS_TOPIC_NAME).getPartition(0).replicas();
+    List<Integer> dataReplicaIds =
+        IntStream.rangeClosed(1, 5)
+            .filter(id -> Arrays.stream(offsetsReplicaIds).noneMatch(other -> other == id))
+            .boxed()
+            .toList();
+    TopicPartition partition = restore.cluster.createPartition("invoices", dataReplicaIds);
+    for (int brokerId : offsetsReplicaIds) {
+      ClusterNode broker = restore.cluster.getBroker(brokerId);
+      broker.shutDown();
+      restore.cluster.waitUntil("the broker has stopped", () -> !broker.getMachine().isRunning());
+    }
+    List<SimulatedDisk.Snapshot> backups =
+        Arrays.stream(offsetsReplicaIds).mapToObj(id -> restore.getDisk(id).takeSnapshot()).toList();
+    restore.startStoppedNodes();
+    restore.waitUntilConverged();
+    restore.runForMillis(2000);
+    var version2 = new TransactionRequests(restore.client, TRANSACTIONAL_ID, /* usesVersion2= */ true);
+    int coordinatorId = restore.cluster.getCoordinatorId(TRANSACTIONAL_ID);
+    ProducerIdentity producer =
+        restore
+            .<ProducerIdentity>callClient(
+                callback -> version2.initProducer(coordinatorId, ProducerIdentity.NONE, 60_000, callback))
+            .getResult();
+    restore
+        .<Long>callClient(
+            callback -> version2.produceValue(dataReplicaIds.getFirst(), producer, partition, 0, "open", callback))
+        .getResult();
+
+    metadataLoss.emptyControllers();
+    for (int index = 0; index < offsetsReplicaIds.length; index++) {
+      restore.getDisk(offsetsReplicaIds[index]).restoreSnapshot(backups.get(index));
+    }
+    // Their inventories would reveal the rollback.
+    metadataLoss.recoverMetadata(Set.copyOf(dataReplicaIds));
+    restore.startStoppedNodes();
+    restore.waitUntilConverged();
+    restore.runForMillis(10_000);
+
+    TopicImage topic = getTopic(restore, partition.topic());
+    var leader = (BrokerNode) restore.cluster.getBroker(topic.getLeaderId(0)).getNode();
+    var replica = Objects.requireNonNull(leader).getReplicas().getReplica(new PartitionId(topic.getId(), 0));
+    var log = Objects.requireNonNull(replica).getLog();
+    assertThat(log.listOpenTransactions()).isEmpty();
+    assertThat(log.listAbortedTransactions(0, 2)).hasSize(1);
+  }
+
+  private static TopicImage getTopic(Scenario source, String name) {
+    return Objects.requireNonNull(source.cluster.getImage().getTopic(name));
   }
 
   private ProducerIdentity startInstance() {
