@@ -9,13 +9,15 @@ Its admin client keeps asking the former coordinator, and dereferences a null gr
 
 **Fix.** `ClientBehavior` also recognizes ClickHouse, and any renamed client that keeps the default client id `rdkafka`.
 
-**Second fix.** By librdkafka's source, the admin client never drops a cached coordinator that it keeps using, so another error or a closed connection would fail all its later calls instead.
-From level 9, a broker therefore reads the offsets from the coordinator (`LeaderCall.ReadOffsets`), and checks the ACLs itself. If that takes over 1 s or 4 MiB, the answer is `COORDINATOR_LOAD_IN_PROGRESS`, which causes no lookup.
+**Still open: the admin client's crash.** By librdkafka's source, it never drops a cached coordinator that it keeps using, so another error or a closed connection would fail all its later calls instead. The library's development branch has the null check.
 
-**Cost.** Such an admin client pays a second hop for as long as it runs. While a group has no coordinator, a consumer's OffsetFetch holds its connection for a second.
+**Tried and undone: forwarding.** In ee5ef87bf a broker read the offsets from the coordinator, and after 1 s answered `COORDINATOR_LOAD_IN_PROGRESS`, which causes no lookup. A model-run test cut one broker from the controllers, and found two regressions:
 
-**Still open.** A request for stable offsets of named partitions looks like a consumer's, which needs the lookup. It gets the old error after that second. The library's development branch has the null check.
-If the coordinator's broker *stops*, the admin client no longer crashes, but in two of three runs all its later calls timed out. Its log shows why: it had decommissioned the handle of the broker that Metadata omitted, and kept that handle in its cache.
-It then sends nothing, so no answer can help. Only listing stopped brokers in Metadata would, on which every other client's failover depends.
+- The forwarding broker resolved topic names with its outdated image, and reported "no offset" for a committed partition of a new topic. The consumer reset to the end, and skipped three records.
+- A `read_uncommitted` consumer looks like the admin client, so it got no error that causes a lookup. Its `committed()` timed out for as long as its former coordinator was cut off.
 
-**Tests.** `ClientBehaviorTest`, `CoordinatorLookupTest.answersOffsetFetchOfLibrdkafkaAtAnotherBroker` and `givesLibrdkafkaNoCoordinatorErrorWhileNoCoordinatorAnswers`.
+The first needs the coordinator's metadata offset in the response. The second needs a way to tell a consumer from the admin client, and the request offers none.
+Forwarding had also not solved the original case. If the coordinator's broker *stopped*, the admin client no longer crashed, but in two of three runs all its later calls timed out: it had decommissioned the handle of the broker that Metadata omitted, kept that handle in its cache, and sent nothing.
+Only listing stopped brokers in Metadata would help, on which every other client's failover depends. A wrong offset is worse than a crash that Kafka also has, so the forwarding was removed.
+
+**Tests.** `ClientBehaviorTest`, `CoordinatorLookupTest.sendsLibrdkafkaConsumerAwayFromCutOffBroker`, and `answersOffsetFetchOfLibrdkafkaAtAnotherBroker`, which is expected to fail.

@@ -138,9 +138,6 @@ public final class FeatureLevels {
   /** The lowest level at which a recreated topic starts above its predecessor's leader epochs. */
   public static final int CONTINUES_LEADER_EPOCHS = 9;
 
-  /** The lowest level at which a broker can read a group's offsets from its coordinator. */
-  public static final int FORWARDS_OFFSET_FETCH = 9;
-
   /** The lowest level whose offsets log has the partitions that a group's members have lost. */
   public static final int REPLICATES_MEMBER_POSITIONS = 9;
 

@@ -157,7 +157,7 @@ public final class GroupCoordinator {
             environment,
             metadataBarrier,
             settings.get(CoordinatorSettings.MAX_OFFSET_METADATA_BYTES));
-    var fetches = new OffsetFetchApi(router, batches, metadata, metadataBarrier, calls);
+    var fetches = new OffsetFetchApi(router, batches, metadata, metadataBarrier);
     var descriptions = new GroupDescriptionApis(router, batches, metadataBarrier);
     var olderConnections = new OlderConnections(loop);
     var deletions = new GroupDeletionApis(router, batches, metadata, olderConnections);

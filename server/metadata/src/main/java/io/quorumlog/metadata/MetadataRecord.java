@@ -33,9 +33,9 @@ public sealed interface MetadataRecord {
 
   /**
    * Appends partitions to a topic, with partition epoch 0 and the leader epoch {@link
-   * ClusterImage#getMinLeaderEpoch}, or 0 in a new topic, but at least the {@code nextLeaderEpoch} of its
-   * name's listed deletion. Where the ISR is below the minimum, nothing can commit, so all other
-   * replicas start in the ELR.
+   * ClusterImage#getMinLeaderEpoch}, or 0 in a new topic, but at least the {@code nextLeaderEpoch}
+   * of its name's listed deletion. Where the ISR is below the minimum, nothing can commit, so all
+   * other replicas start in the ELR.
    */
   @WireTag(5)
   record AddPartitions(UUID topicId, List<NewPartition> partitions) implements MetadataRecord {}

@@ -35,8 +35,8 @@ public record TopicDeletions(List<Deletion> deletions, long omittedEndOffset) {
       @Since(FeatureLevels.CONTINUES_LEADER_EPOCHS) int nextLeaderEpoch) {}
 
   /**
-   * Returns the lowest leader epoch of a new partition. Clients keep epochs and positions by name: they
-   * ignore metadata with a lower epoch, and check their position only after a higher one.
+   * Returns the lowest leader epoch of a new partition. Clients keep epochs and positions by name:
+   * they ignore metadata with a lower epoch, and check their position only after a higher one.
    */
   public int findFirstLeaderEpoch(String topicName) {
     for (Deletion deletion : deletions.reversed()) {

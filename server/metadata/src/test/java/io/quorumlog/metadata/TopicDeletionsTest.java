@@ -18,7 +18,8 @@ class TopicDeletionsTest {
 
   @ParameterizedTest
   @CsvSource({"0, 1", "100, 100"})
-  void partitionAddedToRecreatedTopicStartsAboveFormerEpochs(int minLeaderEpoch, int expectedEpoch) {
+  void partitionAddedToRecreatedTopicStartsAboveFormerEpochs(
+      int minLeaderEpoch, int expectedEpoch) {
     applyRecords(new MetadataRecord.SetFeatureLevel(FeatureLevels.CONTINUES_LEADER_EPOCHS));
     applyRecords(createTopic(OLD_TOPIC_ID), addPartition(OLD_TOPIC_ID), addPartition(OLD_TOPIC_ID));
     applyRecords(new MetadataRecord.DeleteTopic(OLD_TOPIC_ID));

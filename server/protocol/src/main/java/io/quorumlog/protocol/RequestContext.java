@@ -185,8 +185,8 @@ public interface RequestContext {
   }
 
   /**
-   * Returns whether the client has disconnected, and has sent a LeaveGroup that waits for this request. That
-   * is discarded unless this one is completed within seconds.
+   * Returns whether the client has disconnected, and has sent a LeaveGroup that waits for this
+   * request. That is discarded unless this one is completed within seconds.
    */
   default boolean blocksFinalLeaveGroup() {
     return false;

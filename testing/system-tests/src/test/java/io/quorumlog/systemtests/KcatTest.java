@@ -31,13 +31,13 @@ class KcatTest extends SharedClusterTest {
 
   @ParameterizedTest
   @CsvSource({
-    "karafka,v2.4.0-rdkafka-ruby-v0.17.0-librdkafka-v2.5.0,NONE",
-    "ClickHouse,25.3,NONE",
-    "librdkafka,1,NONE",
-    "confluent-kafka-python,1,NONE",
+    "karafka,v2.4.0-rdkafka-ruby-v0.17.0-librdkafka-v2.5.0,KAFKA_STORAGE_ERROR",
+    "ClickHouse,25.3,KAFKA_STORAGE_ERROR",
+    "librdkafka,1,KAFKA_STORAGE_ERROR",
+    "confluent-kafka-python,1,KAFKA_STORAGE_ERROR",
     "apache-kafka-java,1,NOT_COORDINATOR"
   })
-  void answersOffsetFetchAtEveryBrokerOnlyForLibrdkafka(
+  void refusesOffsetFetchWithErrorThatClientRetries(
       String softwareName, String softwareVersion, Errors expected) throws Exception {
     Set<Errors> errors = new HashSet<>();
     for (var broker : cluster.getDirectory().readManifest().listNodes(NodeRole.BROKER)) {

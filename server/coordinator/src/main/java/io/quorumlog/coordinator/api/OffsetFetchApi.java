@@ -1,15 +1,11 @@
 package io.quorumlog.coordinator.api;
 
-import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.coordinator.consumer.ConsumerGroup;
 import io.quorumlog.coordinator.partition.CommittedGroups;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
-import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.coordinator.state.PartitionSet;
 import io.quorumlog.coordinator.state.StoredGroup;
-import io.quorumlog.coordinator.transaction.LeaderCall;
-import io.quorumlog.coordinator.transaction.LeaderCalls;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
@@ -17,8 +13,6 @@ import io.quorumlog.protocol.ListResponse;
 import io.quorumlog.protocol.RequestContext;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.acl.AclOperation;
@@ -50,15 +44,12 @@ public final class OffsetFetchApi {
   private final BatchRunner batches;
   private final MetadataView metadata;
   private final MetadataBarrier metadataBarrier;
-  private final LeaderCalls calls;
 
   public OffsetFetchApi(
       GroupRouter router,
       BatchRunner batches,
       MetadataView metadata,
-      MetadataBarrier metadataBarrier,
-      LeaderCalls calls) {
-    this.calls = calls;
+      MetadataBarrier metadataBarrier) {
     this.metadataBarrier = metadataBarrier;
     this.router = router;
     this.batches = batches;
@@ -90,7 +81,8 @@ public final class OffsetFetchApi {
                 batches.<List<OffsetFetchRequestGroup>, OffsetQuery>runListBatch(
                     context,
                     groups,
-                    (entries, callback) -> startQuery(entries, request, context, callback),
+                    (entries, callback) ->
+                        startQuery(entries, request.requireStable(), context, callback),
                     queries ->
                         version >= FIRST_BATCHED_VERSION
                             ? new ListResponse<>(
@@ -105,7 +97,7 @@ public final class OffsetFetchApi {
    * clients and Sarama treat COORDINATOR_NOT_AVAILABLE as fatal.
    */
   private static Errors adaptError(Errors error, RequestContext context) {
-    if (!isCoordinatorError(error)) {
+    if (error != Errors.NOT_COORDINATOR && error != Errors.COORDINATOR_NOT_AVAILABLE) {
       return error;
     }
     return context.getClientBehavior().retriesOffsetFetch()
@@ -116,13 +108,13 @@ public final class OffsetFetchApi {
   /** All {@code entries} have the same group id. Returns the expected size of its response. */
   private int startQuery(
       List<OffsetFetchRequestGroup> entries,
-      OffsetFetchRequestData request,
+      boolean requiresStable,
       RequestContext context,
       Consumer<OffsetQuery> callback) {
     String groupId = entries.getFirst().groupId();
     Access access = context.getAccess();
-    BiConsumer<Errors, OffsetSnapshot> responder =
-        (error, offsets) ->
+    BiConsumer<Errors, @Nullable StoredGroup> completion =
+        (error, group) ->
             callback.accept(
                 new OffsetQuery(
                     entries,
@@ -130,25 +122,13 @@ public final class OffsetFetchApi {
                     access,
                     metadata.getImage(),
                     adaptError(error, context),
-                    offsets.topics(),
-                    request.requireStable() ? offsets.unstablePartitions() : PartitionSet.EMPTY));
-    BiConsumer<Errors, @Nullable StoredGroup> completion =
-        (error, group) -> {
-          if (isCoordinatorError(error) && isForwarded(request, context)) {
-            forwardQuery(entries, request.requireStable(), context, responder);
-          } else if (group == null) {
-            responder.accept(error, OffsetSnapshot.EMPTY);
-          } else {
-            responder.accept(
-                error,
-                new OffsetSnapshot(
-                    OffsetQuery.takeRequestedSnapshots(
-                        entries, context.getApiVersion(), metadata.getImage(), group),
-                    request.requireStable()
+                    group == null
+                        ? List.of()
+                        : OffsetQuery.takeRequestedSnapshots(
+                            entries, context.getApiVersion(), metadata.getImage(), group),
+                    group != null && requiresStable
                         ? group.collectUnstablePartitions()
                         : PartitionSet.EMPTY));
-          }
-        };
     int entryCount = QUERY_UNITS + OffsetQuery.countRequestedEntries(entries);
     CommittedGroups shard = router.findCommittedGroups(groupId);
     if (!access.isAllowedOnGroup(AclOperation.DESCRIBE, groupId)) {
@@ -165,45 +145,6 @@ public final class OffsetFetchApi {
               error -> completion.accept(error, shard.getStore().getGroup(groupId))));
     }
     return entryCount;
-  }
-
-  private static boolean isCoordinatorError(Errors error) {
-    return error == Errors.NOT_COORDINATOR || error == Errors.COORDINATOR_NOT_AVAILABLE;
-  }
-
-  /**
-   * librdkafka's admin client keeps asking a former coordinator, and crashes at any error that
-   * calls for a new lookup. It asks for one group at a time.
-   */
-  private boolean isForwarded(OffsetFetchRequestData request, RequestContext context) {
-    return !context.getClientBehavior().retriesOffsetFetch()
-        && request.groups().size() <= 1
-        && metadata.getImage().getFeatures().level() >= FeatureLevels.FORWARDS_OFFSET_FETCH;
-  }
-
-  private void forwardQuery(
-      List<OffsetFetchRequestGroup> entries,
-      boolean requiresStable,
-      RequestContext context,
-      BiConsumer<Errors, OffsetSnapshot> responder) {
-    List<UUID> topicIds =
-        OffsetQuery.asksForAllTopics(entries)
-            ? null
-            : OffsetQuery.listTopicIds(entries, context.getApiVersion(), metadata.getImage());
-    // Only a request like that of a default consumer gets the error that causes a lookup. A
-    // consumer also retries after the other one.
-    Errors failure =
-        requiresStable && topicIds != null
-            ? Errors.NOT_COORDINATOR
-            : Errors.COORDINATOR_LOAD_IN_PROGRESS;
-    calls.readOffsets(
-        new LeaderCall.ReadOffsets(entries.getFirst().groupId(), topicIds),
-        offsets ->
-            context.runContained(
-                () ->
-                    responder.accept(
-                        offsets == null ? failure : Errors.NONE,
-                        Objects.requireNonNullElse(offsets, OffsetSnapshot.EMPTY))));
   }
 
   private void recordMemberFetch(OffsetFetchRequestGroup request, RequestContext context) {

@@ -65,17 +65,12 @@ record OffsetQuery(
             >= group.getTopicIds().size()) {
       return group.takeSnapshots();
     }
-    return group.takeSnapshots(listTopicIds(entries, version, image));
-  }
-
-  /** Returns the ids of the existing topics that {@code entries} name. */
-  static List<UUID> listTopicIds(
-      List<OffsetFetchRequestGroup> entries, short version, ClusterImage image) {
-    return streamRequestedTopics(entries)
-        .map(topic -> TopicReferences.findTopic(image, version, topic.name(), topic.topicId()))
-        .filter(Objects::nonNull)
-        .map(TopicImage::getId)
-        .toList();
+    return group.takeSnapshots(
+        streamRequestedTopics(entries)
+            .map(topic -> TopicReferences.findTopic(image, version, topic.name(), topic.topicId()))
+            .filter(Objects::nonNull)
+            .map(TopicImage::getId)
+            .toList());
   }
 
   /** Returns one list per key, in order of first occurrence. */

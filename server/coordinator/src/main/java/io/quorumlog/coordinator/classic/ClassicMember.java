@@ -157,7 +157,10 @@ final class ClassicMember {
     handleDisconnect();
   }
 
-  /** A closing consumer sends its LeaveGroup behind the parked request. A crashed one must still count as joined, or the rebalance waits for its session timeout. */
+  /**
+   * A closing consumer sends its LeaveGroup behind the parked request. A crashed one must still
+   * count as joined, or the rebalance waits for its session timeout.
+   */
   private void handleDisconnect() {
     if (parkedJoin != null && parkedJoin.blocksFinalLeaveGroup()) {
       failJoin(Errors.REBALANCE_IN_PROGRESS);

@@ -2,10 +2,7 @@ package io.quorumlog.coordinator.transaction;
 
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.common.Endpoint;
-import io.quorumlog.common.FeatureLevels;
-import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
-import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Verification;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.MetadataView;
@@ -40,11 +37,7 @@ final class BrokerLinks {
 
   record Request(long callId, int receiverId, LeaderCall call) {}
 
-  record Response(
-      long callId,
-      short errorCode,
-      int transactionNumber,
-      @Since(FeatureLevels.FORWARDS_OFFSET_FETCH) @Nullable OffsetSnapshot offsets) {}
+  record Response(long callId, short errorCode, int transactionNumber) {}
 
   /** Exceeds the time for which a coordinator lets a call wait. */
   static final long RESPONSE_TIMEOUT_NANOS = ActiveTransaction.MAX_WAIT_NANOS * 3 / 2;
@@ -87,10 +80,7 @@ final class BrokerLinks {
                   connection.sendMessage(
                       RESPONSE_CODEC,
                       new Response(
-                          request.callId(),
-                          result.error().code(),
-                          result.transactionNumber(),
-                          result.offsets()));
+                          request.callId(), result.error().code(), result.transactionNumber()));
           if (request.receiverId() == brokerId) {
             handler.handleCall(request.call(), responder);
           } else {
@@ -240,10 +230,7 @@ final class BrokerLinks {
       Consumer<Verification> callback = callbacksById.remove(response.callId());
       if (callback != null) {
         callback.accept(
-            new Verification(
-                Errors.forCode(response.errorCode()),
-                response.transactionNumber(),
-                response.offsets()));
+            new Verification(Errors.forCode(response.errorCode()), response.transactionNumber()));
       }
     }
 

@@ -7,15 +7,10 @@ import io.quorumlog.common.TransactionMarker;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
 import io.quorumlog.coordinator.state.Participants;
-import java.util.List;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A request to the leader of a partition, on behalf of a transaction or a client. Each may be
- * repeated.
- */
+/** A request to the leader of a partition, on behalf of a transaction. Each may be repeated. */
 public sealed interface LeaderCall {
   /** Asks the transaction's coordinator to check or add participants. */
   @WireTag(1)
@@ -59,11 +54,6 @@ public sealed interface LeaderCall {
   @Since(FeatureLevels.TRANSACTION_RECOVERY)
   record CheckBroker(int brokerId, TransactionKey key, Participants participants)
       implements LeaderCall {}
-
-  /** Reads a group's committed offsets in {@code topicIds}, or in all topics if that is null. */
-  @WireTag(8)
-  @Since(FeatureLevels.FORWARDS_OFFSET_FETCH)
-  record ReadOffsets(String groupId, @Nullable List<UUID> topicIds) implements LeaderCall {}
 
   /** Returns whether the call is repeated until it succeeds, and has no transaction number. */
   default boolean isMarker() {

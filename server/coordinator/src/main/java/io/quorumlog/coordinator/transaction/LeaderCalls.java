@@ -2,7 +2,6 @@ package io.quorumlog.coordinator.transaction;
 
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.coordinator.partition.GroupRouter;
-import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.coordinator.state.Participants;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Claim;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Verification;
@@ -31,10 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderCalls {
 
   private static final long VERIFICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Covers a failover, and is short because a member's heartbeats wait behind its OffsetFetch. */
-  private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -138,18 +133,8 @@ public final class LeaderCalls {
         () -> {});
   }
 
-  /** Reports null if no coordinator has answered in time, or if the offsets are too large. */
-  public void readOffsets(
-      LeaderCall.ReadOffsets call, Consumer<@Nullable OffsetSnapshot> callback) {
-    askCoordinator(call, READ_TIMEOUT_NANOS, result -> callback.accept(result.offsets()));
-  }
-
   private void askCoordinator(LeaderCall call, Consumer<Verification> callback) {
-    askCoordinator(call, VERIFICATION_TIMEOUT_NANOS, callback);
-  }
-
-  private void askCoordinator(LeaderCall call, long timeoutNanos, Consumer<Verification> callback) {
-    long deadlineNanos = loop.getNanos() + timeoutNanos;
+    long deadlineNanos = loop.getNanos() + VERIFICATION_TIMEOUT_NANOS;
     new Delivery(call, () -> loop.getNanos() < deadlineNanos, callback).start();
   }
 
@@ -182,7 +167,6 @@ public final class LeaderCalls {
       case LeaderCall.MarkPartition mark -> findPartitionLeaderId(mark.partitionId());
       case LeaderCall.CheckPartition check -> findPartitionLeaderId(check.partitionId());
       case LeaderCall.CheckGroup check -> findCoordinatorId(check.groupId());
-      case LeaderCall.ReadOffsets read -> findCoordinatorId(read.groupId());
       case LeaderCall.CheckBroker check -> check.brokerId();
     };
   }

@@ -3,29 +3,18 @@ package io.quorumlog.coordinator.transaction;
 import io.quorumlog.common.CommittedEpoch;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.TransactionMarker;
-import io.quorumlog.coordinator.partition.CommittedGroups;
 import io.quorumlog.coordinator.partition.CoordinatorShard;
 import io.quorumlog.coordinator.partition.GroupRouter;
-import io.quorumlog.coordinator.state.HeapSizes;
-import io.quorumlog.coordinator.state.OffsetSnapshot;
-import io.quorumlog.coordinator.state.StoredGroup;
-import io.quorumlog.coordinator.state.TopicOffsets;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Verification;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.replication.Replicas;
-import java.util.List;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /** Serves a call with this broker's coordinators and replicas. */
 public record LocalCallHandler(
     GroupRouter router, Replicas replicas, ParticipantChecks checks, RecentAborts aborts)
     implements LeaderCall.Handler {
-
-  /** Bounds the time for which one read delays the markers on its link. */
-  private static final long MAX_SNAPSHOT_BYTES = 4 << 20;
 
   @Override
   public void handleCall(LeaderCall call, Consumer<Verification> callback) {
@@ -64,7 +53,6 @@ public record LocalCallHandler(
               .findTransaction(find.producerId(), find.participants(), resultCallback);
         }
       }
-      case LeaderCall.ReadOffsets read -> readOffsets(read, callback);
       case LeaderCall.CheckPartition check -> errorCallback.accept(checks.checkPartition(check));
       case LeaderCall.CheckGroup check -> errorCallback.accept(checks.checkGroup(check));
       case LeaderCall.CheckBroker check -> errorCallback.accept(checks.checkBroker(check));
@@ -81,35 +69,6 @@ public record LocalCallHandler(
         }
       }
     }
-  }
-
-  private void readOffsets(LeaderCall.ReadOffsets read, Consumer<Verification> callback) {
-    CommittedGroups groups = router.findCommittedGroups(read.groupId());
-    if (groups == null) {
-      callback.accept(new Verification(Errors.NOT_COORDINATOR, 0));
-      return;
-    }
-    groups.confirmLeadership(
-        error ->
-            callback.accept(
-                new Verification(
-                    error,
-                    0,
-                    error == Errors.NONE
-                        ? takeSnapshot(groups.getStore().getGroup(read.groupId()), read.topicIds())
-                        : null)));
-  }
-
-  private static @Nullable OffsetSnapshot takeSnapshot(
-      @Nullable StoredGroup group, @Nullable List<UUID> topicIds) {
-    if (group == null) {
-      return OffsetSnapshot.EMPTY;
-    }
-    List<TopicOffsets> topics =
-        topicIds == null ? group.takeSnapshots() : group.takeSnapshots(topicIds);
-    return topics.stream().mapToLong(HeapSizes::estimatePendingOffsets).sum() > MAX_SNAPSHOT_BYTES
-        ? null
-        : new OffsetSnapshot(topics, group.collectUnstablePartitions());
   }
 
   private void recordMarker(TransactionMarker marker) {

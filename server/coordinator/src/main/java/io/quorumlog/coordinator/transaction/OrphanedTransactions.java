@@ -35,9 +35,9 @@ import org.slf4j.LoggerFactory;
  * Aborts transactions in this broker's partitions and groups for which no marker will arrive. The
  * only proof of that is the answer of every coordinator.
  *
- * <p>An unclean election or a restore of an offsets partition can lose a transaction's start, or its marker for
- * a group. Once there has been one, a leader checks the transactions that are open at each such
- * election and at the start of its leadership, until they have ended.
+ * <p>An unclean election or a restore of an offsets partition can lose a transaction's start, or
+ * its marker for a group. Once there has been one, a leader checks the transactions that are open
+ * at each such election and at the start of its leadership, until they have ended.
  */
 public final class OrphanedTransactions implements ForcedAborts {
   private static final Logger LOG = LoggerFactory.getLogger(OrphanedTransactions.class);
@@ -156,8 +156,7 @@ public final class OrphanedTransactions implements ForcedAborts {
         .mapToObj(
             index -> image.getRecoveryStates().getState(new PartitionId(topic.getId(), index)))
         .filter(state -> state.getLossEpoch() != RecoveryState.NO_EPOCH)
-        .map(
-            state -> new Election(state.partitionId().partitionIndex(), state.getLossEpoch()))
+        .map(state -> new Election(state.partitionId().partitionIndex(), state.getLossEpoch()))
         .toList();
   }
 

@@ -1,11 +1,9 @@
 package io.quorumlog.coordinator.transaction;
 
 import io.quorumlog.common.PartitionId;
-import io.quorumlog.coordinator.state.OffsetSnapshot;
 import io.quorumlog.protocol.RequestContext;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /** Asks a producer's coordinator whether it will send a marker to a partition (KIP-890). */
 @FunctionalInterface
@@ -26,13 +24,8 @@ public interface TransactionVerifier {
    *     COORDINATOR_NOT_AVAILABLE for every retriable failure
    * @param transactionNumber with NONE, the number of the marker that ends the transaction. That
    *     marker may have arrived already.
-   * @param offsets the result of a {@link LeaderCall.ReadOffsets}
    */
-  record Verification(Errors error, int transactionNumber, @Nullable OffsetSnapshot offsets) {
-    public Verification(Errors error, int transactionNumber) {
-      this(error, transactionNumber, null);
-    }
-  }
+  record Verification(Errors error, int transactionNumber) {}
 
   /**
    * Calls {@code callback} in a later task, within a bounded time.

@@ -2,12 +2,16 @@ package io.quorumlog.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.OffsetRequests;
 import io.quorumlog.simulation.client.SimulatedClient.Leader;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -90,46 +94,59 @@ class CoordinatorLookupTest {
     assertThat(scenario.getEventCount("protocol.closed_by_handler")).isOne();
   }
 
-  /** librdkafka's admin client crashes at an error that calls for a new lookup. */
-  @ParameterizedTest
-  @CsvSource({"librdkafka, NONE, 7", "apache-kafka-java, NOT_COORDINATOR,"})
-  void answersOffsetFetchOfLibrdkafkaAtAnotherBroker(
-      String software, Errors expectedError, Long expectedOffset) {
-    int coordinatorId = scenario.cluster.getCoordinatorId(GROUP_ID);
-    var requests = createRequests(coordinatorId);
-    scenario
-        .<Long>callClient(
-            callback -> requests.commitOffset(GROUP_ID, scenario.partition, 7, callback))
-        .getResult();
-
-    OffsetFetchResponseData response = fetchAllOffsets(coordinatorId % 5 + 1, software);
-
-    assertThat(Errors.forCode(response.errorCode())).isEqualTo(expectedError);
-    assertThat(response.topics())
-        .flatExtracting(topic -> topic.partitions())
-        .extracting(partition -> partition.committedOffset())
-        .isEqualTo(Stream.ofNullable(expectedOffset).toList());
-  }
-
   @Test
-  void givesLibrdkafkaNoCoordinatorErrorWhileNoCoordinatorAnswers() {
-    int coordinatorId = scenario.cluster.getCoordinatorId(GROUP_ID);
-    scenario.getControllerMachines().forEach(machine -> machine.crash());
-    scenario.getMachine(coordinatorId).crash();
+  @ExpectedToFail(
+      "librdkafka's admin client crashes at the error, and no broker forwards the request")
+  void answersOffsetFetchOfLibrdkafkaAtAnotherBroker() {
+    int brokerId = scenario.cluster.getCoordinatorId(GROUP_ID) % 5 + 1;
+    scenario.client.announceSoftware("librdkafka", "2.14.1");
+    var request = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(null);
 
-    assertThat(Errors.forCode(fetchAllOffsets(coordinatorId % 5 + 1, "librdkafka").errorCode()))
-        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    var outcome =
+        scenario.<OffsetFetchResponseData>callClient(
+            callback ->
+                scenario.client.sendRequest(
+                    brokerId, request, 7, OffsetFetchResponseData.class, callback));
+
+    assertThat(Errors.forCode(outcome.getResult().errorCode())).isEqualTo(Errors.NONE);
   }
 
-  private OffsetFetchResponseData fetchAllOffsets(int brokerId, String software) {
-    var client = scenario.cluster.createClient(Duration.ofSeconds(10));
-    client.announceSoftware(software, "2.14.1");
-    var request = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(null);
-    return scenario
-        .<OffsetFetchResponseData>callClient(
-            callback ->
-                client.sendRequest(brokerId, request, 7, OffsetFetchResponseData.class, callback))
+  /** The broker that is asked knows neither the topic nor its offset. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void sendsLibrdkafkaConsumerAwayFromCutOffBroker(boolean isCoordinator, boolean requiresStable) {
+    int coordinatorId = scenario.cluster.getCoordinatorId(GROUP_ID);
+    int brokerId = isCoordinator ? coordinatorId : coordinatorId % 5 + 1;
+    scenario.network.partition(
+        List.of(scenario.getMachine(brokerId)), scenario.getControllerMachines());
+    scenario.cluster.waitUntil("the broker is fenced", () -> scenario.cluster.isFenced(brokerId));
+    scenario.runForMillis(3000);
+    var admin = new AdminRequests(scenario.client, brokerId % 5 + 1);
+    var creation =
+        new CreatableTopic().setName("new").setNumPartitions(1).setReplicationFactor((short) 3);
+    scenario.<String>callClient(callback -> admin.createTopic(creation, callback)).getResult();
+    scenario.runForMillis(1000);
+    var partition = new TopicPartition("new", 0);
+    var requests = new OffsetRequests(scenario.client, scenario.cluster.getCoordinatorId(GROUP_ID));
+    scenario
+        .<Long>callClient(callback -> requests.commitOffset(GROUP_ID, partition, 7, callback))
         .getResult();
+    var client = scenario.cluster.createClient(Duration.ofSeconds(10));
+    client.announceSoftware("librdkafka", "2.14.1");
+    var topic = new OffsetFetchRequestTopic().setName("new").setPartitionIndexes(List.of(0));
+    var request =
+        new OffsetFetchRequestData()
+            .setGroupId(GROUP_ID)
+            .setTopics(List.of(topic))
+            .setRequireStable(requiresStable);
+
+    var outcome =
+        scenario.<OffsetFetchResponseData>callClient(
+            callback ->
+                client.sendRequest(brokerId, request, 7, OffsetFetchResponseData.class, callback));
+
+    assertThat(Errors.forCode(outcome.getResult().errorCode()))
+        .isEqualTo(Errors.KAFKA_STORAGE_ERROR);
   }
 
   private OffsetRequests createRequests(int brokerId) {

@@ -82,12 +82,15 @@ class RestoredTransactionTest {
     scenario.runForMillis(2000);
   }
 
-  /** The backup of the offsets partition precedes the transaction, and needs no unclean election. */
+  /**
+   * The backup of the offsets partition precedes the transaction, and needs no unclean election.
+   */
   @Test
   void abortsTransactionThatTheRestoredCoordinatorLacks() throws IOException {
     var restore = new Scenario(Scenario.createBuilder().setting("offsets.topic.num.partitions", 1));
     var metadataLoss = new MetadataLoss(restore);
-    int[] offsetsReplicaIds = getTopic(restore, TopicImage.OFFSETS_TOPIC_NAME).getPartition(0).replicas();
+    int[] offsetsReplicaIds =
+        getTopic(restore, TopicImage.OFFSETS_TOPIC_NAME).getPartition(0).replicas();
     List<Integer> dataReplicaIds =
         IntStream.rangeClosed(1, 5)
             .filter(id -> Arrays.stream(offsetsReplicaIds).noneMatch(other -> other == id))
@@ -100,20 +103,26 @@ class RestoredTransactionTest {
       restore.cluster.waitUntil("the broker has stopped", () -> !broker.getMachine().isRunning());
     }
     List<SimulatedDisk.Snapshot> backups =
-        Arrays.stream(offsetsReplicaIds).mapToObj(id -> restore.getDisk(id).takeSnapshot()).toList();
+        Arrays.stream(offsetsReplicaIds)
+            .mapToObj(id -> restore.getDisk(id).takeSnapshot())
+            .toList();
     restore.startStoppedNodes();
     restore.waitUntilConverged();
     restore.runForMillis(2000);
-    var version2 = new TransactionRequests(restore.client, TRANSACTIONAL_ID, /* usesVersion2= */ true);
+    var version2 =
+        new TransactionRequests(restore.client, TRANSACTIONAL_ID, /* usesVersion2= */ true);
     int coordinatorId = restore.cluster.getCoordinatorId(TRANSACTIONAL_ID);
     ProducerIdentity producer =
         restore
             .<ProducerIdentity>callClient(
-                callback -> version2.initProducer(coordinatorId, ProducerIdentity.NONE, 60_000, callback))
+                callback ->
+                    version2.initProducer(coordinatorId, ProducerIdentity.NONE, 60_000, callback))
             .getResult();
     restore
         .<Long>callClient(
-            callback -> version2.produceValue(dataReplicaIds.getFirst(), producer, partition, 0, "open", callback))
+            callback ->
+                version2.produceValue(
+                    dataReplicaIds.getFirst(), producer, partition, 0, "open", callback))
         .getResult();
 
     metadataLoss.emptyControllers();
@@ -128,7 +137,8 @@ class RestoredTransactionTest {
 
     TopicImage topic = getTopic(restore, partition.topic());
     var leader = (BrokerNode) restore.cluster.getBroker(topic.getLeaderId(0)).getNode();
-    var replica = Objects.requireNonNull(leader).getReplicas().getReplica(new PartitionId(topic.getId(), 0));
+    var replica =
+        Objects.requireNonNull(leader).getReplicas().getReplica(new PartitionId(topic.getId(), 0));
     var log = Objects.requireNonNull(replica).getLog();
     assertThat(log.listOpenTransactions()).isEmpty();
     assertThat(log.listAbortedTransactions(0, 2)).hasSize(1);
