@@ -91,6 +91,10 @@ final class TransactionClient {
   }
 
   Errors addGroup() {
+    return addGroup(member.groupId);
+  }
+
+  Errors addGroup(String groupId) {
     return Errors.forCode(
         fixture
             .sendRequest(
@@ -98,7 +102,7 @@ final class TransactionClient {
                     .setTransactionalId(transactionalId)
                     .setProducerId(producer.producerId())
                     .setProducerEpoch(producer.epoch())
-                    .setGroupId(member.groupId),
+                    .setGroupId(groupId),
                 4,
                 new AddOffsetsToTxnResponseData())
             .waitForResponse()

@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.group;
 
 import io.quorumlog.common.LogThrottle;
 import io.quorumlog.coordinator.state.HeapSizes;
+import io.quorumlog.coordinator.state.StoredTransaction;
 import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.MemoryBudget;
@@ -45,10 +46,14 @@ public final class GroupMemory {
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final LogThrottle logThrottle = new LogThrottle();
+  private final TransactionQueue transactionQueue = new TransactionQueue();
   private long usedBytes;
 
   /** The part of {@link #usedBytes} that belongs to transactional ids. */
   private long transactionBytes;
+
+  /** The part of {@link #transactionBytes} that does not belong to idle ids. */
+  private long openTransactionBytes;
 
   public GroupMemory(NodeRuntime runtime, EventLoop loop) {
     this.runtime = runtime;
@@ -124,10 +129,16 @@ public final class GroupMemory {
     return false;
   }
 
-  /** Like {@link #addUsage}, for the state of transactional ids. */
-  public void addTransactionUsage(long sizeBytes) {
+  /**
+   * Like {@link #addUsage}, for the state of transactional ids.
+   *
+   * @param openBytes the part of {@code sizeBytes} that belongs to open transactions or to pending
+   *     records
+   */
+  public void addTransactionUsage(long sizeBytes, long openBytes) {
     usedBytes += sizeBytes;
     transactionBytes += sizeBytes;
+    openTransactionBytes += openBytes;
   }
 
   /**
@@ -141,13 +152,75 @@ public final class GroupMemory {
     if (growthBytes > 0 && !checkFollowers(transactionalId, priority, followers)) {
       return false;
     }
-    long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
-    long marginBytes = priority.computeMarginBytes(limitBytes);
-    if (growthBytes <= 0
-        || (usedBytes + growthBytes <= limitBytes + marginBytes
-            && transactionBytes + growthBytes <= limitBytes / 2 + marginBytes)) {
+    if (growthBytes <= 0 || growthBytes <= computeFreeTransactionBytes(priority)) {
       return true;
     }
+    reportTransactionRefusal(transactionalId, growthBytes);
+    return false;
+  }
+
+  /**
+   * Decides whether a transaction may add participants, and reports a refusal.
+   *
+   * @param next the transaction with those participants, which take {@code growthBytes}
+   * @return {@link #EXHAUSTED} if it must wait, and POLICY_VIOLATION if it would not fit even after
+   *     the end of all other transactions
+   */
+  public Errors admitParticipants(StoredTransaction next, long growthBytes) {
+    String transactionalId = next.transactionalId();
+    long freeBytes = computeFreeTransactionBytes(Priority.STORED);
+    int participantCount = next.participants().countParticipants();
+    boolean isSmall = participantCount <= TransactionQueue.MAX_SMALL_PARTICIPANT_COUNT;
+    if (!isSmall && HeapSizes.estimateTransaction(next) > computeMaxTransactionBytes()) {
+      transactionQueue.removeTransaction(transactionalId);
+      runtime.countEvent("coordinator.transaction_memory_exhausted");
+      if (logThrottle.tryAcquire(loop.getNanos())) {
+        LOG.warn(
+            "The transaction of {} cannot have {} partitions and groups, because it would exceed the {} bytes that the heap allows one transaction: use smaller transactions, or give the broker more memory",
+            transactionalId,
+            participantCount,
+            computeMaxTransactionBytes());
+      }
+      return Errors.POLICY_VIOLATION;
+    }
+    if (isSmall
+        ? growthBytes <= Math.max(0, freeBytes)
+        : transactionQueue.admitGrowth(
+            transactionalId,
+            freeBytes - growthBytes,
+            freeBytes + openTransactionBytes,
+            loop.getNanos())) {
+      return Errors.NONE;
+    }
+    reportTransactionRefusal(transactionalId, growthBytes);
+    return EXHAUSTED;
+  }
+
+  /** Takes a transaction that adds no further participants out of the {@link TransactionQueue}. */
+  public void dequeueTransaction(String transactionalId) {
+    transactionQueue.removeTransaction(transactionalId);
+  }
+
+  /** Returns whether the transaction waits for others in the {@link TransactionQueue}. */
+  public boolean isTransactionWaiting(String transactionalId) {
+    return transactionQueue.isWaiting(transactionalId, loop.getNanos());
+  }
+
+  private long computeFreeTransactionBytes(Priority priority) {
+    long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
+    return Math.min(limitBytes - usedBytes, limitBytes / 2 - transactionBytes)
+        + priority.computeMarginBytes(limitBytes);
+  }
+
+  /** Idle ids count because they stay until their expiration. Groups may shrink at any time. */
+  private long computeMaxTransactionBytes() {
+    long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
+    long idleBytes = transactionBytes - openTransactionBytes;
+    return TransactionQueue.computeMaxTransactionBytes(
+        Math.max(0, limitBytes / 2 - idleBytes) + Priority.STORED.computeMarginBytes(limitBytes));
+  }
+
+  private void reportTransactionRefusal(String transactionalId, long growthBytes) {
     runtime.countEvent("coordinator.transaction_memory_exhausted");
     if (logThrottle.tryAcquire(loop.getNanos())) {
       LOG.warn(
@@ -156,8 +229,7 @@ public final class GroupMemory {
           growthBytes,
           transactionBytes,
           usedBytes - transactionBytes,
-          limitBytes);
+          runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS));
     }
-    return false;
   }
 }

@@ -41,6 +41,7 @@ final class OffsetsPartition implements Replica.Listener {
   private long formerLeadershipEndNanos = Long.MIN_VALUE;
   private long chargedBytes;
   private long chargedTransactionBytes;
+  private long chargedOpenTransactionBytes;
   private int lastReportedEpoch = ReadableLog.NO_EPOCH;
 
   private OffsetsPartition(CoordinatorEnvironment environment, Replica replica) {
@@ -212,7 +213,9 @@ final class OffsetsPartition implements Replica.Listener {
     environment.memory().addUsage(heapBytes - chargedBytes);
     chargedBytes = heapBytes;
     long transactionBytes = store == null ? 0 : store.getTransactions().getHeapBytes();
-    environment.memory().addTransactionUsage(transactionBytes - chargedTransactionBytes);
+    long openBytes = store == null ? 0 : store.getTransactions().getOpenHeapBytes();
+    environment.memory().addTransactionUsage(transactionBytes - chargedTransactionBytes, openBytes - chargedOpenTransactionBytes);
+    chargedOpenTransactionBytes = openBytes;
     chargedTransactionBytes = transactionBytes;
   }
 

@@ -42,8 +42,7 @@ public final class HeapSizes {
     return TRANSACTION_BYTES
         + estimateString(transaction.transactionalId())
         + (transaction.isOpen() ? OPEN_TRANSACTION_BYTES : 0)
-        + PARTICIPANT_BYTES
-            * (participants.partitions().countPartitions() + participants.groupIds().size())
+        + PARTICIPANT_BYTES * participants.countParticipants()
         + participants.groupIds().stream().mapToLong(HeapSizes::estimateString).sum();
   }
 

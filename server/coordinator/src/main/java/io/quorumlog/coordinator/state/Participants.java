@@ -15,6 +15,10 @@ public record Participants(PartitionSet partitions, List<String> groupIds) {
     return new Participants(PartitionSet.EMPTY, List.of(groupId));
   }
 
+  public int countParticipants() {
+    return partitions.countPartitions() + groupIds.size();
+  }
+
   public boolean isEmpty() {
     return partitions.isEmpty() && groupIds.isEmpty();
   }

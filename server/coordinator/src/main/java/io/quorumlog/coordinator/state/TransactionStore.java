@@ -27,6 +27,7 @@ public final class TransactionStore {
 
   private final ExpiredIds expiredIds = new ExpiredIds();
   private long heapBytes;
+  private long openHeapBytes;
 
   /** An id's state, and the value of {@link #clockMillis} at its last change. */
   record Entry(StoredTransaction transaction, long changeMillis) {}
@@ -57,6 +58,11 @@ public final class TransactionStore {
 
   public long getHeapBytes() {
     return heapBytes;
+  }
+
+  /** Returns the part of {@link #getHeapBytes} that belongs to ids with an open transaction. */
+  public long getOpenHeapBytes() {
+    return openHeapBytes;
   }
 
   /**
@@ -110,8 +116,11 @@ public final class TransactionStore {
     String transactionalId = transaction.transactionalId();
     StoredTransaction previous = getTransaction(transactionalId);
     entriesById.putLast(transactionalId, entry);
-    heapBytes +=
-        HeapSizes.estimateTransaction(transaction) - HeapSizes.estimateTransaction(previous);
+    long sizeBytes = HeapSizes.estimateTransaction(transaction);
+    long previousBytes = HeapSizes.estimateTransaction(previous);
+    heapBytes += sizeBytes - previousBytes;
+    openHeapBytes += transaction.isOpen() ? sizeBytes : 0;
+    openHeapBytes -= previous != null && previous.isOpen() ? previousBytes : 0;
     if (!transaction.isOpen()) {
       startNanosById.remove(transactionalId);
       untimedIds.remove(transactionalId);

@@ -100,11 +100,12 @@ final class ActiveTransaction {
     state = next;
     pendingEndOffset = endOffset;
     chargedBytes += growthBytes;
-    environment.memory().addTransactionUsage(growthBytes);
+    environment.memory().addTransactionUsage(growthBytes, growthBytes);
     if (begins) {
       scheduleTimeout(environment.loop().getNanos());
     } else if (next.phase() != Phase.ONGOING) {
       cancelTimer();
+      environment.memory().dequeueTransaction(next.transactionalId());
     }
   }
 
@@ -184,7 +185,7 @@ final class ActiveTransaction {
   }
 
   private void releaseMemory() {
-    environment.memory().addTransactionUsage(-chargedBytes);
+    environment.memory().addTransactionUsage(-chargedBytes, -chargedBytes);
     chargedBytes = 0;
   }
 

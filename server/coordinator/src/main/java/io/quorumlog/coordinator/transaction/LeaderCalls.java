@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.transaction;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.coordinator.group.GroupMemory;
 import io.quorumlog.coordinator.partition.GroupRouter;
 import io.quorumlog.coordinator.state.Participants;
 import io.quorumlog.coordinator.transaction.TransactionVerifier.Claim;
@@ -280,6 +281,12 @@ public final class LeaderCalls {
       if (result.error() == Errors.NONE
           || (!call.isMarker() && FINAL_RESULTS.contains(result.error()))) {
         complete(result);
+        return;
+      }
+      if (call instanceof LeaderCall.Verify && result.error() == GroupMemory.EXHAUSTED) {
+        // The client repeats it. Its batches would otherwise fill the memory for held batches,
+        // which the transactions that can end need too.
+        complete(BrokerLinks.UNAVAILABLE);
         return;
       }
       endAttempt();

@@ -157,7 +157,11 @@ public final class TransactionCoordinator {
     if (predatesUncleanElection(state)) {
       request.answer(Result.ofError(Errors.PRODUCER_FENCED));
     } else if (isOngoing && missing.isEmpty()) {
-      request.answer(Result.ofState(state));
+      // A transaction that cannot end yet must not occupy the leaders' TransactionThrottle.
+      request.answer(
+          environment.memory().isTransactionWaiting(claim.transactionalId())
+              ? Result.ofError(GroupMemory.EXHAUSTED)
+              : Result.ofState(state));
     } else if (!claim.addsParticipant()) {
       request.answer(Result.ofError(Errors.INVALID_TXN_STATE));
     } else if (state.phase() == Phase.PREPARED) {
@@ -502,18 +506,16 @@ public final class TransactionCoordinator {
               ? state.addParticipants(missing)
               : recordUncleanLeaderEpoch(state)
                   .beginTransaction(missing, environment.loop().getWallClockMillis());
+      Errors error;
       if (!areKnownPartitions(missing.partitions())) {
-        reportError(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        error = Errors.UNKNOWN_TOPIC_OR_PARTITION;
       } else if (next.participants().groupIds().size() > MAX_GROUP_COUNT) {
-        reportError(Errors.POLICY_VIOLATION);
-      } else if (!environment
-          .memory()
-          .admitTransactionGrowth(
-              host.findFollowerCapacity(),
-              transactionalId,
-              computeGrowthBytes(state, next),
-              /* isStored= */ true)) {
-        reportError(GroupMemory.EXHAUSTED);
+        error = Errors.POLICY_VIOLATION;
+      } else {
+        error = environment.memory().admitParticipants(next, computeGrowthBytes(state, next));
+      }
+      if (error != Errors.NONE) {
+        reportError(error);
       } else {
         writeRecord(
             isOngoing

@@ -1,0 +1,110 @@
+package io.quorumlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorumlog.coordinator.group.GroupMemory;
+import io.quorumlog.runtime.MemoryBudget;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** The memory suffices for 200 participants. They are groups, because only those get markers here. */
+class TransactionMemoryLimitTest {
+  private static final int CLIENT_COUNT = 6;
+  private static final int PARTICIPANT_COUNT = 45;
+
+  private final CoordinatorFixture fixture = new CoordinatorFixture(1, Map.of());
+
+  /** The participant count of each open transaction. */
+  private final Map<TransactionClient, Integer> countsByClient = new LinkedHashMap<>();
+
+  TransactionMemoryLimitTest() {
+    fixture.machine.setMemoryBudget(new MemoryBudget(2_000_000, 2_000_000));
+    fixture.restartBroker(fixture.getFollowerId());
+    fixture.failOver();
+  }
+
+  @Test
+  void commitsAllTransactionsThatTogetherExceedTheLimit() {
+    startClients();
+    for (int round = 0; round < CLIENT_COUNT * PARTICIPANT_COUNT; round++) {
+      addParticipantToEach();
+      for (TransactionClient client : List.copyOf(countsByClient.keySet())) {
+        if (countsByClient.remove(client, PARTICIPANT_COUNT)) {
+          assertThat(client.endTransaction(true)).isEqualTo(Errors.NONE);
+        }
+      }
+    }
+
+    assertThat(countsByClient.values()).isEmpty();
+  }
+
+  @Test
+  void commitsSmallTransactionWhileLargeOnesWait() {
+    TransactionClient small = startClient("small");
+    startClients();
+    for (int round = 0; round < 100; round++) {
+      addParticipantToEach();
+    }
+
+    assertThat(countsByClient.values()).allMatch(count -> count < 100);
+    assertThat(small.addGroup()).isEqualTo(Errors.NONE);
+    assertThat(small.endTransaction(true)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void failsVerificationOfWaitingTransactionWithoutHoldingIt() {
+    startClients();
+    for (int round = 0; round < 100; round++) {
+      addParticipantToEach();
+    }
+    TransactionClient waiting =
+        Collections.min(countsByClient.entrySet(), Map.Entry.comparingByValue()).getKey();
+    assertThat(waiting.addGroup()).isEqualTo(GroupMemory.EXHAUSTED);
+
+    var commit = waiting.startOffsetCommit(1);
+    fixture.runForMillis(200);
+    assertThat(commit.isCompleted()).isTrue();
+    assertThat(TransactionClient.waitForOffsetCommit(commit))
+        .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+  }
+
+  @Test
+  void refusesTransactionThatAloneExceedsTheLimit() {
+    fixture.createTopic("wide", 300);
+    TransactionClient client = startClient("wide");
+    int partitionCount = 0;
+    Errors error;
+    do {
+      error = client.addPartitions("wide", partitionCount).getFirst();
+    } while (error == Errors.NONE && ++partitionCount < 300);
+
+    assertThat(error).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(partitionCount).isGreaterThan(220);
+  }
+
+  private TransactionClient startClient(String transactionalId) {
+    var client = new TransactionClient(fixture, transactionalId, /* usesVersion2= */ false);
+    client.timeoutMillis = 60_000;
+    assertThat(client.initProducer()).isEqualTo(Errors.NONE);
+    return client;
+  }
+
+  private void startClients() {
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      countsByClient.put(startClient("large-" + index), 0);
+    }
+  }
+
+  private void addParticipantToEach() {
+    countsByClient.replaceAll(
+        (client, count) -> {
+          Errors error = client.addGroup(count == 0 ? client.member.groupId : "group-" + count);
+          assertThat(error).isIn(Errors.NONE, GroupMemory.EXHAUSTED);
+          return error == Errors.NONE ? count + 1 : count;
+        });
+  }
+}
