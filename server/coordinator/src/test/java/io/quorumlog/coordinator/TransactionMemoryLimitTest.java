@@ -75,6 +75,7 @@ class TransactionMemoryLimitTest {
   @Test
   void refusesTransactionThatAloneExceedsTheLimit() {
     fixture.createTopic("wide", 300);
+    assertThat(startClient("small").addGroup()).isEqualTo(Errors.NONE);
     TransactionClient client = startClient("wide");
     int partitionCount = 0;
     Errors error;
@@ -83,7 +84,7 @@ class TransactionMemoryLimitTest {
     } while (error == Errors.NONE && ++partitionCount < 300);
 
     assertThat(error).isEqualTo(Errors.POLICY_VIOLATION);
-    assertThat(partitionCount).isGreaterThan(220);
+    assertThat(partitionCount).isGreaterThan(210);
   }
 
   private TransactionClient startClient(String transactionalId) {

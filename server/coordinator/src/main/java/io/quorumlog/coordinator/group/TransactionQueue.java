@@ -22,6 +22,8 @@ final class TransactionQueue {
   /** The share of the capacity that must stay free, by the number of preceding transactions. */
   private static final int[] RESERVE_PERCENTS = {2, 20, 25, 30, 35, 40, 45, 50};
 
+  private static final int MAX_TRANSACTION_PERCENT = 95;
+
   /** Exceeds the longest retry backoff of clients with default settings. */
   private static final long EXPIRATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -31,9 +33,12 @@ final class TransactionQueue {
   /** The entries, except the first, whose last request was refused. */
   private final Set<String> waitingIds = new HashSet<>();
 
-  /** Returns the size that a large transaction can reach if it has {@code capacityBytes} alone. */
+  /**
+   * Returns the most that one transaction may take of {@code capacityBytes}. It is less than the
+   * first in the queue may use, so that it fails rather than waits while small ones are open.
+   */
   static long computeMaxTransactionBytes(long capacityBytes) {
-    return capacityBytes - computeReserveBytes(capacityBytes, 0);
+    return capacityBytes / 100 * MAX_TRANSACTION_PERCENT;
   }
 
   /**
