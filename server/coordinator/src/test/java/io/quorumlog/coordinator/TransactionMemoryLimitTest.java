@@ -11,7 +11,9 @@ import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
-/** The memory suffices for 200 participants. They are groups, because only those get markers here. */
+/**
+ * The memory suffices for 200 participants. They are groups, because only those get markers here.
+ */
 class TransactionMemoryLimitTest {
   private static final int CLIENT_COUNT = 6;
   private static final int PARTICIPANT_COUNT = 45;

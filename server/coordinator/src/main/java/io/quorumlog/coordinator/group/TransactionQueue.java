@@ -63,7 +63,8 @@ final class TransactionQueue {
   /** Returns whether the transaction waits for others in the queue. */
   boolean isWaiting(String transactionalId, long nowNanos) {
     return waitingIds.contains(transactionalId)
-        && nowNanos - lastRequestNanosById.getOrDefault(transactionalId, nowNanos) < EXPIRATION_NANOS;
+        && nowNanos - lastRequestNanosById.getOrDefault(transactionalId, nowNanos)
+            < EXPIRATION_NANOS;
   }
 
   void removeTransaction(String transactionalId) {

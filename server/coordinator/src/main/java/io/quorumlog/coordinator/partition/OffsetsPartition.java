@@ -214,7 +214,10 @@ final class OffsetsPartition implements Replica.Listener {
     chargedBytes = heapBytes;
     long transactionBytes = store == null ? 0 : store.getTransactions().getHeapBytes();
     long openBytes = store == null ? 0 : store.getTransactions().getOpenHeapBytes();
-    environment.memory().addTransactionUsage(transactionBytes - chargedTransactionBytes, openBytes - chargedOpenTransactionBytes);
+    environment
+        .memory()
+        .addTransactionUsage(
+            transactionBytes - chargedTransactionBytes, openBytes - chargedOpenTransactionBytes);
     chargedOpenTransactionBytes = openBytes;
     chargedTransactionBytes = transactionBytes;
   }
