@@ -40,6 +40,12 @@ final class ClientConnection implements ConnectionHandler {
   /** The idle time after which a client is assumed to have left its bootstrap connection. */
   private static final long BOOTSTRAP_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /**
+   * The time between the last response of an expired session and the close. A client may discard
+   * the responses that it reads together with the end of the stream, and repeat their requests.
+   */
+  private static final long EXPIRY_CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final KafkaServer server;
   private final ClientSession session;
   private final Connection transport;
@@ -78,6 +84,11 @@ final class ClientConnection implements ConnectionHandler {
   private @Nullable Timer bootstrapTimer;
 
   private boolean transportClosed;
+
+  /** Set by the first request of an expired session. No request starts from then on. */
+  private boolean dropsRequests;
+
+  private boolean expiryCloseScheduled;
 
   /** Null until a request asks for a confirmation. */
   private @Nullable ConnectionProbe probe;
@@ -171,9 +182,11 @@ final class ClientConnection implements ConnectionHandler {
   /** Returns whether the client's quota admits {@code frame}. If not, reading is suspended. */
   private boolean admitOrThrottle(ByteBuf frame) {
     short apiKeyId = RequestOrder.getApiKeyId(frame);
-    String newClientId = session.inheritsThrottle(apiKeyId) ? decoder.peekClientId(frame) : null;
+    short apiVersion = RequestOrder.getApiVersion(frame);
+    String newClientId =
+        session.inheritsThrottle(apiKeyId, apiVersion) ? decoder.peekClientId(frame) : null;
     if (newClientId != null) {
-      int throttleMillis = session.takeInheritedThrottleMillis(newClientId, apiKeyId);
+      int throttleMillis = session.takeInheritedThrottleMillis(newClientId, apiKeyId, apiVersion);
       if (throttleMillis > 0) {
         suspendReadingFor(throttleMillis);
         return false;
@@ -195,10 +208,11 @@ final class ClientConnection implements ConnectionHandler {
   }
 
   private void startRequest(ByteBuf frame) {
-    if (session.isExpired()
-        && !RequestDecoder.isAuthenticationApi(RequestOrder.getApiKeyId(frame))) {
-      abortConnection(
-          "protocol.session_expired", "its SASL session has expired without a re-authentication");
+    if (dropsRequests
+        || (session.isExpired()
+            && !RequestDecoder.isAuthenticationApi(RequestOrder.getApiKeyId(frame)))) {
+      dropsRequests = true;
+      handleBufferChange();
       return;
     }
     RequestDecoder.Request decoded;
@@ -253,8 +267,19 @@ final class ClientConnection implements ConnectionHandler {
     if (sentReservation != null && transport.isWritable() && transport.getUnsentBytes() == 0) {
       replaceSentReservation(null);
     }
+    if (dropsRequests && !expiryCloseScheduled && inFlightRequests.isEmpty()) {
+      expiryCloseScheduled = true;
+      server.getLoop().schedule(EXPIRY_CLOSE_DELAY_NANOS, this::closeExpiredSession);
+    }
     memoryAccount.updateHeldBytes();
     updateReadEnabled();
+  }
+
+  private void closeExpiredSession() {
+    if (open) {
+      abortConnection(
+          "protocol.session_expired", "its SASL session has expired without a re-authentication");
+    }
   }
 
   /** A client may disconnect right after a Produce with acks=0, or an asynchronous commit. */

@@ -119,15 +119,15 @@ public interface ClientSession {
   default void recordMutationThrottle(String clientId, int throttleMillis) {}
 
   /** Returns whether a request of {@code apiKeyId} needs {@link #takeInheritedThrottleMillis}. */
-  default boolean inheritsThrottle(short apiKeyId) {
+  default boolean inheritsThrottle(short apiKeyId, short apiVersion) {
     return false;
   }
 
   /**
    * Returns for how long this request waits, as if its connection had received the last throttle of
-   * the quota. A client then gains nothing by reconnecting.
+   * the quota, so that reconnecting does not escape it.
    */
-  default int takeInheritedThrottleMillis(String clientId, short apiKeyId) {
+  default int takeInheritedThrottleMillis(String clientId, short apiKeyId, short apiVersion) {
     return 0;
   }
 

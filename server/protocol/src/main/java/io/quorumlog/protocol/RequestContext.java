@@ -1,5 +1,6 @@
 package io.quorumlog.protocol;
 
+import org.apache.kafka.common.protocol.ApiKeys;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.runtime.CompositeOutput;
@@ -97,18 +98,14 @@ public interface RequestContext {
    */
   default void throttleConnection(int throttleMillis) {}
 
-  /**
-   * Returns the client's quota for partition mutations, or null if it has none.
-   *
-   * @param firstStrictVersion the API's first version with THROTTLING_QUOTA_EXCEEDED
-   */
-  default @Nullable MutationQuota findMutationQuota(int firstStrictVersion) {
+  /** Returns the client's quota for this request of {@code apiKey}, or null if it has none. */
+  default @Nullable MutationQuota findMutationQuota(ApiKeys apiKey) {
     return getSession()
         .findMutationQuota(
             getClientId(),
-            getApiVersion() >= firstStrictVersion
-                ? MutationQuota.Mode.STRICT
-                : MutationQuota.Mode.PERMISSIVE);
+            MutationQuota.isPermissive(apiKey.id, getApiVersion())
+                ? MutationQuota.Mode.PERMISSIVE
+                : MutationQuota.Mode.STRICT);
   }
 
   /** Declares whether the connection's next requests can wait for a tick before they are read. */

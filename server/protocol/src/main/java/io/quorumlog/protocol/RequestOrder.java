@@ -30,6 +30,13 @@ final class RequestOrder {
     return frame.readableBytes() < Short.BYTES ? NO_API_KEY : frame.getShort(frame.readerIndex());
   }
 
+  /** Returns -1 if the header is truncated. */
+  static short getApiVersion(ByteBuf frame) {
+    return frame.readableBytes() < 2 * Short.BYTES
+        ? -1
+        : frame.getShort(frame.readerIndex() + Short.BYTES);
+  }
+
   /** See {@link RequestContext#setLeaderQueryListener}. */
   static boolean isLeaderQuery(ByteBuf frame) {
     short apiKeyId = getApiKeyId(frame);

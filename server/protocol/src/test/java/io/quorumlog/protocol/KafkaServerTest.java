@@ -55,6 +55,7 @@ class KafkaServerTest {
   private Consumer<RequestContext> handler = contexts::add;
   private boolean pipelinesHeartbeats = true;
   private int produceCount;
+  private boolean isSessionExpired;
 
   @BeforeEach
   void startServer() {
@@ -108,7 +109,51 @@ class KafkaServerTest {
                     })))
         .startListening(
             new ClientListener("PLAINTEXT", SecurityProtocol.PLAINTEXT, ENDPOINT),
-            (listener, _, _) -> listener::name);
+            (listener, _, _) ->
+                new ClientSession() {
+                  @Override
+                  public String getListenerName() {
+                    return listener.name();
+                  }
+
+                  @Override
+                  public boolean isExpired() {
+                    return isSessionExpired;
+                  }
+                });
+  }
+
+  @Test
+  void answersStartedRequestsBeforeClosingExpiredSession() {
+    Client client = new Client();
+    client.sendHeartbeats(2);
+    isSessionExpired = true;
+    client.sendHeartbeats(1);
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(client.closed).isFalse();
+
+    completeRequest(0, 0);
+    completeRequest(1, 0);
+    assertThat(client.frames).extracting(frame -> frame.getInt(0)).containsExactly(0, 1);
+    assertThat(client.closed).as("together with the last response").isFalse();
+
+    simulator.runFor(Duration.ofMillis(200));
+    assertThat(client.closed).isTrue();
+    assertThat(contexts).hasSize(2);
+  }
+
+  /** Its response would take the position of the dropped request's. */
+  @Test
+  void startsNoAuthenticationAfterDroppingRequestOfExpiredSession() {
+    Client client = new Client();
+    isSessionExpired = true;
+    client.sendHeartbeats(1);
+    client.sendRequest(new ApiVersionsRequestData(), 2);
+    simulator.runFor(Duration.ofMillis(200));
+
+    assertThat(client.closed).isTrue();
+    assertThat(client.frames).isEmpty();
+    assertThat(contexts).isEmpty();
   }
 
   @Test

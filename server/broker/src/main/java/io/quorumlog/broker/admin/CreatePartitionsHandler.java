@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import org.apache.kafka.common.protocol.ApiKeys;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
@@ -20,9 +21,6 @@ import org.apache.kafka.common.protocol.Errors;
  * that is already reached as a repeat.
  */
 final class CreatePartitionsHandler {
-  /** The first version with THROTTLING_QUOTA_EXCEEDED. */
-  private static final int STRICT_QUOTA_VERSION = 3;
-
   private final AdminForwarder controller;
   private final ResponseWorker worker;
 
@@ -44,7 +42,7 @@ final class CreatePartitionsHandler {
                     request.validateOnly(),
                     request.validateOnly()
                         ? null
-                        : context.findMutationQuota(STRICT_QUOTA_VERSION)));
+                        : context.findMutationQuota(ApiKeys.CREATE_PARTITIONS)));
     controller.resolveAndForwardItems(
         context,
         translation,

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import org.apache.kafka.common.protocol.ApiKeys;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.metadata.BrokerConfigs;
@@ -32,9 +33,6 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** Answers CreateTopics once this broker's image includes the new topics. */
 final class CreateTopicsHandler {
-  /** The first version with THROTTLING_QUOTA_EXCEEDED. */
-  private static final int STRICT_QUOTA_VERSION = 6;
-
   private final MetadataView view;
   private final AdminForwarder controller;
   private final ResponseWorker worker;
@@ -69,7 +67,7 @@ final class CreateTopicsHandler {
                     context.getSession().getPrincipal(),
                     request.validateOnly()
                         ? null
-                        : context.findMutationQuota(STRICT_QUOTA_VERSION)));
+                        : context.findMutationQuota(ApiKeys.CREATE_TOPICS)));
     controller.resolveAndForwardItems(
         context,
         translation,

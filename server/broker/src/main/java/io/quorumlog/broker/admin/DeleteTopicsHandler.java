@@ -1,5 +1,6 @@
 package io.quorumlog.broker.admin;
 
+import org.apache.kafka.common.protocol.ApiKeys;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
@@ -24,9 +25,6 @@ import org.apache.kafka.common.protocol.Errors;
 final class DeleteTopicsHandler {
   /** The first version whose clients know TOPIC_DELETION_DISABLED. */
   private static final int DISABLED_ERROR_VERSION = 3;
-
-  /** The first version with THROTTLING_QUOTA_EXCEEDED. */
-  private static final int STRICT_QUOTA_VERSION = 5;
 
   private final AdminForwarder controller;
   private final ResponseWorker worker;
@@ -80,7 +78,7 @@ final class DeleteTopicsHandler {
             topic -> resolveTopic(topic, context.getAccess()),
             controller::getPartitionCount,
             topicIds ->
-                new DeleteTopics(topicIds, context.findMutationQuota(STRICT_QUOTA_VERSION)));
+                new DeleteTopics(topicIds, context.findMutationQuota(ApiKeys.DELETE_TOPICS)));
     controller.resolveAndForwardItems(
         context,
         translation,

@@ -12,7 +12,6 @@ import io.quorumlog.runtime.Connection;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SecuredSession implements ClientSession {
   private static final String USER_PREFIX = "User:";
+
+  /**
+   * Bounds a new connection's wait for its request quota. The first response adds a throttle of up
+   * to 1 s, and kafka-python needs the second one within 2 s. The launcher's probe waits for 1 s.
+   */
+  private static final int MAX_INHERITED_REQUEST_THROTTLE_MILLIS = 200;
 
   /** The access of a client that has not authenticated. */
   private static final Access NO_ACCESS =
@@ -217,21 +222,21 @@ final class SecuredSession implements ClientSession {
   }
 
   @Override
-  public boolean inheritsThrottle(short apiKeyId) {
-    return (!hasInheritedRequestThrottle || (!hasInheritedMutationThrottle && isMutation(apiKeyId)))
+  public boolean inheritsThrottle(short apiKeyId, short apiVersion) {
+    return (!hasInheritedRequestThrottle || inheritsMutationThrottle(apiKeyId, apiVersion))
         && !security.getImage().getQuotas().isEmpty()
         && isAuthenticated();
   }
 
   @Override
-  public int takeInheritedThrottleMillis(String clientId, short apiKeyId) {
+  public int takeInheritedThrottleMillis(String clientId, short apiKeyId, short apiVersion) {
     int throttleMillis = 0;
     if (!hasInheritedRequestThrottle) {
       hasInheritedRequestThrottle = true;
       refreshAccounts(clientId);
-      throttleMillis = takeRequestThrottleMillis();
+      throttleMillis = Math.min(takeRequestThrottleMillis(), MAX_INHERITED_REQUEST_THROTTLE_MILLIS);
     }
-    if (!hasInheritedMutationThrottle && isMutation(apiKeyId)) {
+    if (inheritsMutationThrottle(apiKeyId, apiVersion)) {
       hasInheritedMutationThrottle = true;
       QuotaAccounts.Account account = findMutationAccount(clientId);
       throttleMillis = Math.max(throttleMillis, account == null ? 0 : account.getDebtMillis());
@@ -239,10 +244,9 @@ final class SecuredSession implements ClientSession {
     return throttleMillis;
   }
 
-  private static boolean isMutation(short apiKeyId) {
-    return apiKeyId == ApiKeys.CREATE_TOPICS.id
-        || apiKeyId == ApiKeys.CREATE_PARTITIONS.id
-        || apiKeyId == ApiKeys.DELETE_TOPICS.id;
+  /** The controller itself refuses the other versions while their quota is in debt. */
+  private boolean inheritsMutationThrottle(short apiKeyId, short apiVersion) {
+    return !hasInheritedMutationThrottle && MutationQuota.isPermissive(apiKeyId, apiVersion);
   }
 
   /** The active controller has the balance. This account has only the debt that it has reported. */

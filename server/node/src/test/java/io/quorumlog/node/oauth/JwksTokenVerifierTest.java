@@ -117,6 +117,19 @@ class JwksTokenVerifierTest {
     assertThat(verifier.verifyToken(token)).isInstanceOf(Rejected.class);
   }
 
+  /** An empty list is the only way to revoke an issuer's last key. */
+  @ParameterizedTest
+  @CsvSource({"'<html>',1", "'{}',1", "'{\"keys\": []}',0"})
+  void removesKeysOnlyForValidKeySet(String document, int expectedKeyCount) throws Exception {
+    verifier = createVerifier(Duration.ofMillis(100));
+    assertThat(verifier.listKeyThumbprints()).hasSize(1);
+
+    Files.writeString(jwksFile, document);
+    Thread.sleep(150);
+
+    assertThat(verifier.listKeyThumbprints()).hasSize(expectedKeyCount);
+  }
+
   @Test
   void rotatesKeysBesideUnusableOnes() throws Exception {
     verifier = createVerifier(Duration.ofMillis(100));

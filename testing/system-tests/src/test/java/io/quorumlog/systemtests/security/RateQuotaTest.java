@@ -30,6 +30,7 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
@@ -100,17 +101,54 @@ class RateQuotaTest {
   void appliesRequestThrottleToClientThatReconnects() throws Exception {
     setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", 0.00001);
     try {
-      long startNanos = System.nanoTime();
-      for (int count = 0; count < 3; count++) {
-        try (var connection =
-            new BrokerConnection(cluster.getNode(1).getEndpoint(), Duration.ofMinutes(1))) {
-          connection.fetchMetadata(List.of());
-        }
+      measureFirstResponseMillis();
+      long minMillis = Long.MAX_VALUE;
+      for (int count = 0; count < 5; count++) {
+        minMillis = Math.min(minMillis, measureFirstResponseMillis());
       }
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .isGreaterThan(Duration.ofSeconds(2));
+      // The launcher's probe has a timeout of 1 s, and so has kafka-python after its first throttle.
+      assertThat(minMillis).isBetween(200L, 700L);
     } finally {
       setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", null);
+    }
+  }
+
+  private static long measureFirstResponseMillis() throws Exception {
+    long startNanos = System.nanoTime();
+    try (var connection =
+        new BrokerConnection(cluster.getNode(1).getEndpoint(), Duration.ofMinutes(1))) {
+      connection.fetchMetadata(List.of());
+    }
+    return Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+  }
+
+  /** The first topic leaves a debt of almost 1,000 s. */
+  @Test
+  void refusesCurrentClientDuringMutationDebtOfOldClient() throws Exception {
+    setQuota(ClientQuotaEntity.USER, "ANONYMOUS", "controller_mutation_rate", 0.01);
+    try {
+      assertThat(createTopicOnNewConnection("permissive", 10, 5)).isEqualTo(Errors.NONE);
+      assertThat(createTopicOnNewConnection("strict", 1, 6))
+          .isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED);
+    } finally {
+      setQuota(ClientQuotaEntity.USER, "ANONYMOUS", "controller_mutation_rate", null);
+    }
+  }
+
+  private static Errors createTopicOnNewConnection(String name, int partitionCount, int version)
+      throws Exception {
+    var request = new CreateTopicsRequestData();
+    request
+        .topics()
+        .add(
+            new CreateTopicsRequestData.CreatableTopic()
+                .setName(name)
+                .setNumPartitions(partitionCount)
+                .setReplicationFactor((short) 1));
+    try (var connection =
+        new BrokerConnection(cluster.getNode(1).getEndpoint(), Duration.ofSeconds(20))) {
+      var response = connection.sendRequest(request, version, CreateTopicsResponseData.class);
+      return Errors.forCode(response.topics().find(name).errorCode());
     }
   }
 
@@ -121,20 +159,8 @@ class RateQuotaTest {
     try {
       long startNanos = System.nanoTime();
       for (int partitionCount : new int[] {14, 1}) {
-        var request = new CreateTopicsRequestData();
-        request
-            .topics()
-            .add(
-                new CreateTopicsRequestData.CreatableTopic()
-                    .setName("partitions-" + partitionCount)
-                    .setNumPartitions(partitionCount)
-                    .setReplicationFactor((short) 1));
-        try (var connection =
-            new BrokerConnection(cluster.getNode(1).getEndpoint(), Duration.ofMinutes(1))) {
-          assertThat(connection.sendRequest(request, 4, CreateTopicsResponseData.class).topics())
-              .singleElement()
-              .matches(topic -> topic.errorCode() == 0);
-        }
+        assertThat(createTopicOnNewConnection("partitions-" + partitionCount, partitionCount, 4))
+            .isEqualTo(Errors.NONE);
       }
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isGreaterThan(Duration.ofMillis(2900));
