@@ -1,6 +1,5 @@
 package io.quorumlog.protocol;
 
-import org.apache.kafka.common.protocol.ApiKeys;
 import io.netty.buffer.ByteBuf;
 import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.runtime.CompositeOutput;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;

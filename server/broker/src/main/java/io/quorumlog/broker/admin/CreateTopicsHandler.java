@@ -1,6 +1,5 @@
 package io.quorumlog.broker.admin;
 
-import org.apache.kafka.common.protocol.ApiKeys;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.common.Uuids;
 import io.quorumlog.metadata.BrokerConfigs;
@@ -28,6 +27,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.resource.ResourceType;
 

@@ -1,6 +1,5 @@
 package io.quorumlog.broker.admin;
 
-import org.apache.kafka.common.protocol.ApiKeys;
 import io.quorumlog.broker.admin.AdminForwarder.Translation;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Answers DeleteTopics, by name or by id. */

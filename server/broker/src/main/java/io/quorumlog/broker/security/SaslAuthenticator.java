@@ -154,7 +154,9 @@ final class SaslAuthenticator {
     if (current == null) {
       closer.accept("the credential of its user %s was deleted".formatted(credential.userName()));
     } else if (!Arrays.equals(credential.storedKey(), current.storedKey())) {
-      if (delta.image().getEndOffset() > delta.previousImage().getEndOffset() + 1) {
+      ScramCredential previous = findCredential(delta.previousImage(), credential);
+      if (delta.image().getEndOffset() > delta.previousImage().getEndOffset() + 1
+          && (previous == null || !Arrays.equals(previous.storedKey(), current.storedKey()))) {
         closer.accept(
             "a metadata snapshot has replaced the credential of its user " + credential.userName());
       } else {

@@ -106,7 +106,8 @@ class RateQuotaTest {
       for (int count = 0; count < 5; count++) {
         minMillis = Math.min(minMillis, measureFirstResponseMillis());
       }
-      // The launcher's probe has a timeout of 1 s, and so has kafka-python after its first throttle.
+      // The launcher's probe has a timeout of 1 s, and so has kafka-python after its first
+      // throttle.
       assertThat(minMillis).isBetween(200L, 700L);
     } finally {
       setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", null);
