@@ -100,3 +100,26 @@ It added these expected failures, and read the cause of each failure.
 | `TierProofTest.evictsRecordsAfterUndoneCompactionOfHigherLeaderEpoch` | No eviction in 60 s, **at level 9 as at level 8**. With 6 s between the pairs of elections, both levels pass |
 | `MetadataHeapLimitTest.admitsMetadataAfterExitOfEmptyBrokerWhoseHeapCannotHoldIt` | POLICY_VIOLATION, although that process has exited without a registration |
 | `TransactionTest.acceptsOffsetOfKafkaJsAfterGroupReturnsToEarlierCoordinator` | The connection is closed |
+
+## The fixes after 19edbe5e
+
+Four model-run testers of 19edbe5e found 12 bugs in the broker and its tools, two of which lost records, both in restores. Random faults with a recorded history (about 500 faults and 205,000 batches), Flink, Streams, MirrorMaker and a run of 40 minutes lost nothing.
+The Connect sink that had lacked lines waits for its predecessor's session, as on Kafka. The stalled `classic` group was [a bug](bugs) of the broker.
+
+Seven more read the fixes and ran them. **Again every one found a regression,** 20 in all.
+
+| Fix | What it broke | Outcome |
+|---|---|---|
+| A queue for large responses, and its repair | Live consumers beside two slow ones | [Undone](bugs/large-responses-displace-each-other.md) |
+| Controllers' restart proofs | Committed metadata after a return to old directories; a broker's proof | [Undone](bugs/takeover-waits-for-replaced-witnesses.md) |
+| Forwarding librdkafka's OffsetFetch | A committed offset read as absent | Undone |
+| Closing an isolated broker's ports | Every bootstrap through it | Undone |
+| Keeping clients in a controller outage; moving a full broker's leaderships | A deposed leader kept its consumers; a silent broker became the leader | Repaired |
+| Ending a parked join; pause reports | A rebalance after a crash; the fencing during a core dump | Repaired |
+| Inherited throttles; sessions of changed passwords | kafka-python's start, `cluster status`, duplicates without idempotence | Repaired |
+| The rule for returned disks; damaged inodes | Intact disks needed `recover` | Two cases are repaired, and two after `e2fsck` are open |
+
+**No tester has seen** those repairs, the order of transactions at the coordinator's memory limit, or the close of the WAL. Nobody has checked the test changes after 2fe63332, of which `RateQuotaTest` has a weaker lower bound.
+
+All 231 scripts of earlier finds ran on 19edbe5e, on overloaded cores, and 218 held. Seven showed bugs that were known to be open. One needs a rollback of a failed disk's broker by 0.8.0's tool, and one expects a success for a retry before the last five batches, which Kafka refuses too.
+Four ended without a verdict: two because the product now refuses their setup, and two on errors that probably came from the load.
