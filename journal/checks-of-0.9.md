@@ -103,10 +103,10 @@ It added these expected failures, and read the cause of each failure.
 
 ## The fixes after 19edbe5e
 
-Four model-run testers of 19edbe5e found 12 bugs in the broker and its tools, two of which lost records, both in restores. Random faults with a recorded history (about 500 faults and 205,000 batches), Flink, Streams, MirrorMaker and a run of 40 minutes lost nothing.
-The Connect sink that had lacked lines waits for its predecessor's session, as on Kafka. The stalled `classic` group was [a bug](bugs) of the broker.
+Four model-run testers of 19edbe5e and its next commits found 12 bugs in the broker and its tools, two of which lost records, both in restores. Random faults with a recorded history (about 500 faults and 205,000 batches), Flink, Streams, MirrorMaker and a run of 40 minutes lost nothing.
+The Connect sink that had lacked lines waits for its predecessor's session, as on Kafka. The stalled `classic` group was a bug of the broker.
 
-Seven more read the fixes and ran them. **Again every one found a regression,** 20 in all.
+Seven more read the fixes and ran them. **Again every one found a regression,** 21 in all.
 
 | Fix | What it broke | Outcome |
 |---|---|---|
