@@ -99,6 +99,9 @@ public final class WriteAheadLog {
   private long unsyncedLimitBytes;
   private boolean isClosed;
 
+  /** Once a sync has reached this position, no further one starts. */
+  private long closePosition = Long.MAX_VALUE;
+
   public WriteAheadLog(
       NodeRuntime runtime,
       EventLoop loop,
@@ -324,6 +327,8 @@ public final class WriteAheadLog {
   /** Syncs all entries so far and closes the file. Later entries are never written. */
   public void close(Runnable onClosed) {
     requestSync();
+    // Followers keep appending, so there may never be a moment without a sync.
+    closePosition = Math.min(closePosition, requestedPosition);
     if (diskFullError != null) {
       // The entries cannot be synced, so the shutdown must not count as clean.
       runtime.halt(diskFullError);
@@ -353,7 +358,9 @@ public final class WriteAheadLog {
   }
 
   private void startSyncIfRequested() {
-    if (syncStartNanos != 0 || isClosed || requestedPosition <= syncedCursor.position()) {
+    if (syncStartNanos != 0
+        || isClosed
+        || Math.min(requestedPosition, closePosition) <= syncedCursor.position()) {
       return;
     }
     syncStartNanos = loop.getNanos();

@@ -7,7 +7,6 @@ import io.quorumlog.simulation.client.ProducerBatch;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower whose syncs take longer than the interval between writes shuts down. */
 class SlowDiskShutdownTest {
@@ -33,9 +32,6 @@ class SlowDiskShutdownTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the WAL closes only between syncs, and the follower keeps appending",
-      withExceptions = AssertionError.class)
   void exitsWhileWritesContinue() {
     startShutdownUnderLoad();
 
