@@ -101,15 +101,6 @@ final class ClientConnection implements ConnectionHandler {
 
   private int idleSweepCount;
 
-  /** The position of the last response whose wait for memory has ended without an admission. */
-  ResponseAdmission.@Nullable QueuePosition responsePosition;
-
-  /** How long its admitted responses have held their memory lately, or -1 before the first. */
-  long responseHoldNanos = -1;
-
-  /** The reservation of the last response that the transport has got, until that is written. */
-  private ResponseAdmission.@Nullable Reservation sentReservation;
-
   ClientConnection(
       KafkaServer server,
       Connection transport,
@@ -264,9 +255,6 @@ final class ClientConnection implements ConnectionHandler {
 
   @Override
   public void handleBufferChange() {
-    if (sentReservation != null && transport.isWritable() && transport.getUnsentBytes() == 0) {
-      replaceSentReservation(null);
-    }
     if (dropsRequests && !expiryCloseScheduled && inFlightRequests.isEmpty()) {
       expiryCloseScheduled = true;
       server.getLoop().schedule(EXPIRY_CLOSE_DELAY_NANOS, this::closeExpiredSession);
@@ -370,22 +358,6 @@ final class ClientConnection implements ConnectionHandler {
     return memoryAccount.getResponseAllowanceBytes();
   }
 
-  ResponseAdmission getResponseAdmission() {
-    return server.getResponseAdmission();
-  }
-
-  /** Returns a number that changes while the client reads its responses. */
-  long getOutputPosition() {
-    return transport.getWrittenChunkBytes() - transport.getUnsentBytes();
-  }
-
-  private void replaceSentReservation(ResponseAdmission.@Nullable Reservation reservation) {
-    if (sentReservation != null) {
-      sentReservation.release();
-    }
-    sentReservation = reservation;
-  }
-
   ByteBuf allocateBuffer() {
     return server.getLoop().getAllocator().buffer();
   }
@@ -486,7 +458,6 @@ final class ClientConnection implements ConnectionHandler {
       }
       inFlightRequestBytes -= inFlightRequests.removeFirst().heapBytes;
       server.getAdmission().releaseRequest(oldest);
-      replaceSentReservation(oldest.reservation);
       if (oldest.isUnrepeatable && --unrepeatableCount == 0) {
         transport.allowReset();
       }
@@ -560,7 +531,6 @@ final class ClientConnection implements ConnectionHandler {
       inFlightRequests.forEach(ClientRequest::handleDisconnect);
       inFlightRequests.forEach(server.getAdmission()::releaseRequest);
       inFlightRequests.clear();
-      replaceSentReservation(null);
       order.discardFrames();
       coordinatorWait.cancel();
       cancelProbe();

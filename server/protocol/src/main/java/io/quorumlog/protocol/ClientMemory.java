@@ -17,8 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * unsent responses. It has four stages.
  *
  * <ol>
- *   <li>Fetch responses become shorter as the memory fills. One whose first batch exceeds that size
- *       needs the {@link ResponseAdmission}.
+ *   <li>Fetch responses become shorter as the memory fills.
  *   <li>A large request is read only once its whole size is reserved, within half the limit. Every
  *       request that is being read can therefore complete. While others wait, a connection that
  *       keeps its reservation for too long is closed.

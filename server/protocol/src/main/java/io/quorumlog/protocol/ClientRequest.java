@@ -55,9 +55,6 @@ final class ClientRequest implements RequestContext {
   /** The encoded response while it waits for its turn. Managed by the connection. */
   @Nullable BufferedResponse bufferedResponse;
 
-  /** The memory of a response above its allowance. The connection takes it with the response. */
-  ResponseAdmission.@Nullable Reservation reservation;
-
   /** Why the connection closes after the response, or null if it stays open. */
   @Nullable String closeReason;
 
@@ -297,20 +294,6 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
-  public ReservationState reserveResponse(int sizeBytes, Runnable onWaitEnded) {
-    if (!isConnected()) {
-      return ReservationState.REFUSED;
-    }
-    if (reservation == null || reservation.getState(sizeBytes) == ReservationState.REFUSED) {
-      reservation =
-          connection
-              .getResponseAdmission()
-              .reserveResponse(connection, reservation, sizeBytes, onWaitEnded);
-    }
-    return reservation.getState(sizeBytes);
-  }
-
-  @Override
   public boolean chargeMemory(long sizeBytes) {
     if (!completed && isConnected()) {
       connection.chargeRequest(this, sizeBytes);
@@ -420,9 +403,6 @@ final class ClientRequest implements RequestContext {
   /** Drops the buffered response, because a handler may keep this object for long. */
   void handleDisconnect() {
     discardResponse();
-    if (reservation != null) {
-      reservation.release();
-    }
     Runnable listener = disconnectListener;
     disconnectListener = null;
     if (!completed && listener != null) {
@@ -442,9 +422,6 @@ final class ClientRequest implements RequestContext {
               .formatted(header.apiKey(), header.correlationId(), header.clientId()));
     }
     completed = true;
-    if (reservation != null && !reservation.markSent()) {
-      reservation = null;
-    }
     throttleConnection(connection.takeRequestThrottleMillis());
     statistics.durations().recordNanos(connection.getNanos() - startNanos);
     resumeReading();

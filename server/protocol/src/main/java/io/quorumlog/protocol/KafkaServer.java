@@ -50,7 +50,6 @@ public final class KafkaServer {
   private final ResponseWorker decodingWorker;
   private final ClientMemory memory;
   private final DecodedRequestAdmission admission;
-  private final ResponseAdmission responseAdmission;
   private final int maxRequestBytes;
   private final boolean acceptsDuplicates;
   private final CoordinatorCaches coordinatorCaches = new CoordinatorCaches();
@@ -100,7 +99,6 @@ public final class KafkaServer {
     decodingWorker = new ResponseWorker(loop, "request-decoder");
     memory = new ClientMemory(runtime, loop, settings);
     admission = new DecodedRequestAdmission(loop, memory);
-    responseAdmission = new ResponseAdmission(loop, memory);
     workerDecoder =
         BodyDecoder.createForWorker(limits.maxRequestFields(), memory.getMaxReservedBytes());
     maxRequestBytes =
@@ -195,10 +193,6 @@ public final class KafkaServer {
   long allocateOpenNanos() {
     lastOpenNanos = Math.max(loop.getNanos(), lastOpenNanos + 1);
     return lastOpenNanos;
-  }
-
-  ResponseAdmission getResponseAdmission() {
-    return responseAdmission;
   }
 
   DecodedRequestAdmission getAdmission() {

@@ -264,22 +264,6 @@ public interface RequestContext {
     return Integer.MAX_VALUE;
   }
 
-  /** The result of {@link #reserveResponse}. */
-  enum ReservationState {
-    GRANTED,
-    WAITING,
-    REFUSED
-  }
-
-  /**
-   * Reserves memory for a response above {@link #getResponseAllowanceBytes}. A request waits at
-   * most once, for about a second. {@code onWaitEnded} then runs in a task of its own, also after
-   * the request's completion, and another call returns the outcome.
-   */
-  default ReservationState reserveResponse(int sizeBytes, Runnable onWaitEnded) {
-    return ReservationState.GRANTED;
-  }
-
   /** Returns the size of the largest response that the broker's memory can hold. */
   default int getMaxResponseBytes() {
     return Integer.MAX_VALUE;

@@ -83,14 +83,6 @@ public interface Connection {
   /** Returns the memory that holds frames which have been sent but have not left this process. */
   long getUnsentBytes();
 
-  /**
-   * Returns the total size of the chunks of shared frames that have been queued on the socket.
-   * {@link #getUnsentBytes} counts only those.
-   */
-  default long getWrittenChunkBytes() {
-    return 0;
-  }
-
   /** Returns the memory that holds received bytes which have not been delivered. */
   default int getUndeliveredBytes() {
     return 0;

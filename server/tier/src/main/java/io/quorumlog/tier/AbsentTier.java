@@ -6,7 +6,6 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,12 +30,7 @@ public final class AbsentTier implements StorageTier {
 
   @Override
   public @Nullable RemoteRecords readRecords(
-      Replica leader,
-      long fromOffset,
-      long toOffset,
-      int maxBytes,
-      IntPredicate admitsOversizedBatch,
-      Runnable onProgress) {
+      Replica leader, long fromOffset, long toOffset, int maxBytes, Runnable onProgress) {
     logMissingStore(leader);
     return null;
   }

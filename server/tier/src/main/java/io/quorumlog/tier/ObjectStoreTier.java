@@ -7,7 +7,6 @@ import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the storage tier of a broker that has an object store. */
@@ -44,19 +43,9 @@ public final class ObjectStoreTier implements StorageTier {
 
   @Override
   public @Nullable RemoteRecords readRecords(
-      Replica leader,
-      long fromOffset,
-      long toOffset,
-      int maxBytes,
-      IntPredicate admitsOversizedBatch,
-      Runnable onProgress) {
+      Replica leader, long fromOffset, long toOffset, int maxBytes, Runnable onProgress) {
     return reader.readRecords(
-        partitions.getOrCreatePartition(leader),
-        fromOffset,
-        toOffset,
-        maxBytes,
-        admitsOversizedBatch,
-        onProgress);
+        partitions.getOrCreatePartition(leader), fromOffset, toOffset, maxBytes, onProgress);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.quorumlog.tier;
 
 import io.quorumlog.tier.ObjectCatalog.Span;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves consumers from the {@link ObjectCache}, and loads the blocks that they will read next. */
@@ -21,7 +20,6 @@ final class RemoteReader {
       long fromOffset,
       long toOffset,
       int maxBytes,
-      IntPredicate admitsOversizedBatch,
       Runnable onProgress) {
     long startOffset = partition.getLog().getStartOffset();
     long offset = fromOffset;
@@ -30,7 +28,7 @@ final class RemoteReader {
       if (first == null) {
         return null;
       }
-      var records = new RemoteRecords(offset, toOffset, maxBytes, admitsOversizedBatch);
+      var records = new RemoteRecords(offset, toOffset, maxBytes);
       for (Span span = first; span != null; ) {
         boolean hasMore =
             addBlock(partition, span, records, records.getSizeBytes() == 0 ? onProgress : null);

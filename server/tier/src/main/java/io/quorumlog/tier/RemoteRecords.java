@@ -8,7 +8,6 @@ import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.LogSlice;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 
 /**
  * Batches of consecutive blocks. The log no longer knows their aborted transactions, but they do.
@@ -20,17 +19,15 @@ public final class RemoteRecords implements LogSlice {
   private final long fromOffset;
   private final long toOffset;
   private final int maxBytes;
-  private final IntPredicate admitsOversizedBatch;
   private long endOffset;
   private int sizeBytes;
   private int emptyBatchCount;
 
   /** The arguments are those of {@link StorageTier#readRecords}. */
-  RemoteRecords(long fromOffset, long toOffset, int maxBytes, IntPredicate admitsOversizedBatch) {
+  RemoteRecords(long fromOffset, long toOffset, int maxBytes) {
     this.fromOffset = fromOffset;
     this.toOffset = toOffset;
     this.maxBytes = maxBytes;
-    this.admitsOversizedBatch = admitsOversizedBatch;
     this.endOffset = fromOffset;
   }
 
@@ -49,8 +46,7 @@ public final class RemoteRecords implements LogSlice {
     while (endIndex < blockBytes.length
         && BatchHeader.getEndOffset(block, endIndex) <= limitOffset) {
       int batchBytes = BatchHeader.getBatchSizeBytes(block, endIndex);
-      if (batchBytes > maxBytes - sizeBytes
-          && (sizeBytes > 0 || !admitsOversizedBatch.test(batchBytes))) {
+      if (sizeBytes > 0 && batchBytes > maxBytes - sizeBytes) {
         break;
       }
       endOffset = BatchHeader.getEndOffset(block, endIndex);

@@ -4,7 +4,6 @@ import io.quorumlog.replication.Replica;
 import io.quorumlog.storage.ReadableLog.TimestampSearch;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,18 +19,11 @@ public interface StorageTier {
    * offset and the start offset. They end at or below {@code toOffset}, and only the first may
    * exceed {@code maxBytes}. It never waits.
    *
-   * @param admitsOversizedBatch gets the size of a first batch above {@code maxBytes}. If it
-   *     refuses, the result is null, the block stays cached, and {@code onProgress} does not run.
    * @param onProgress after a null result, runs in a later task once another call may succeed. A
    *     client's request passes the same {@link RequestWaiter} to all its calls.
    */
   @Nullable RemoteRecords readRecords(
-      Replica leader,
-      long fromOffset,
-      long toOffset,
-      int maxBytes,
-      IntPredicate admitsOversizedBatch,
-      Runnable onProgress);
+      Replica leader, long fromOffset, long toOffset, int maxBytes, Runnable onProgress);
 
   /** Searches both tiers. The callback may run at once, and soon fails if the store is down. */
   void findOffsetByTimestamp(

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +102,6 @@ final class BacklogReads {
   private final Map<PartitionKey, Target> targetsByKey = new LinkedHashMap<>();
   private final ArrayDeque<Target> waitingTargets;
   private final int maxResponseBytes;
-  private final IntPredicate admitsResponse;
   private final Runnable onComplete;
   private int reservationBytes;
   private int runningReadCount;
@@ -115,9 +113,6 @@ final class BacklogReads {
   /** The same for the capacities of their buffers. */
   private long retainedBytes;
 
-  /** A read loads an oversized batch whole, so each read-ahead may cost the disk this much. */
-  private int maxOversizedBytes;
-
   private boolean hasRecords;
   private long deadlineNanos;
   private boolean reserved;
@@ -125,16 +120,13 @@ final class BacklogReads {
 
   /**
    * {@code onComplete} runs in a task after {@link #start}, unless {@link #close} is called first.
-   * A first batch above the limits is read only if {@code admitsResponse} accepts its size.
    */
   BacklogReads(
       EventLoop loop,
       DiskReadBudget budget,
       List<Target> targets,
       int maxBytes,
-      IntPredicate admitsResponse,
       Runnable onComplete) {
-    this.admitsResponse = admitsResponse;
     this.loop = loop;
     this.budget = budget;
     this.onComplete = onComplete;
@@ -224,10 +216,8 @@ final class BacklogReads {
     if (blocked == null) {
       readAhead();
       onComplete.run();
-    } else if (admitsResponse.test(blocked.nextBatchBytes)) {
-      readOversizedBatch(blocked);
     } else {
-      onComplete.run();
+      readOversizedBatch(blocked);
     }
   }
 
@@ -285,7 +275,7 @@ final class BacklogReads {
                   log.computeReadLimitBytes(
                       target.nextOffset, Math.min(target.maxBytes, getMaxReadBytes())));
           log.readAhead(target.nextOffset, maxBytes);
-          remainingBytes -= Math.max(maxBytes, maxOversizedBytes);
+          remainingBytes -= maxBytes;
         }
       }
     }
@@ -326,11 +316,6 @@ final class BacklogReads {
   private void handleOversizedBatch(Target target, int batchBytes) {
     target.nextBatchBytes = batchBytes;
     target.lastOversizedBytes = batchBytes;
-    maxOversizedBytes = Math.max(maxOversizedBytes, batchBytes);
-    if (!hasRecords && batchBytes >= maxResponseBytes) {
-      // This batch fills the response, and each further read may load another one for nothing.
-      waitingTargets.clear();
-    }
     hasRecords = true;
     if (batchBytes <= Math.min(target.remainingBytes, maxResponseBytes)) {
       waitingTargets.addLast(target);

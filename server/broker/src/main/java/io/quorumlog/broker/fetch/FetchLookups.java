@@ -1,8 +1,6 @@
 package io.quorumlog.broker.fetch;
 
 import io.quorumlog.broker.request.LeaderLookup;
-import io.quorumlog.protocol.RequestContext;
-import io.quorumlog.protocol.RequestContext.ReservationState;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.DiskReadBudget;
 import io.quorumlog.runtime.EventLoop;
@@ -12,19 +10,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The asynchronous lookups of one Fetch request: memory for the response, backlog reads, whether
- * the image is current, and whether leaders still lead. Each kind runs at most once, and the reads
- * once more after a wait for memory, so a request ends in bounded time.
+ * The asynchronous lookups of one Fetch request: backlog reads, whether the image is current, and
+ * whether leaders still lead. Each kind runs at most once, so a request ends in bounded time.
  */
 final class FetchLookups {
   private final EventLoop loop;
   private final LeaderLookup leaders;
   private final DiskReadBudget diskReadBudget;
-  private final RequestContext context;
   private final Runnable onCompleted;
   private final Map<PartitionKey, Boolean> leadershipConfirmations = new HashMap<>();
   private @Nullable BacklogReads backlogReads;
-  private boolean waitsForMemory;
   private boolean metadataRequested;
   private boolean metadataCurrent;
   private int runningTaskCount;
@@ -35,12 +30,7 @@ final class FetchLookups {
    * starts it.
    */
   FetchLookups(
-      EventLoop loop,
-      LeaderLookup leaders,
-      DiskReadBudget diskReadBudget,
-      RequestContext context,
-      Runnable onCompleted) {
-    this.context = context;
+      EventLoop loop, LeaderLookup leaders, DiskReadBudget diskReadBudget, Runnable onCompleted) {
     this.loop = loop;
     this.leaders = leaders;
     this.diskReadBudget = diskReadBudget;
@@ -84,54 +74,13 @@ final class FetchLookups {
     return leadershipConfirmations.getOrDefault(key, false);
   }
 
-  /** Returns whether a response may start with {@code sizeBytes}, or else may wait for memory. */
-  boolean checkResponseAdmitted(int sizeBytes) {
-    if (sizeBytes <= context.getResponseAllowanceBytes()) {
-      return true;
-    }
-    ReservationState state =
-        context.reserveResponse(
-            sizeBytes,
-            () -> {
-              waitsForMemory = false;
-              finishTask();
-            });
-    if (state == ReservationState.WAITING && !waitsForMemory) {
-      waitsForMemory = true;
-      runningTaskCount++;
-    }
-    return state == ReservationState.GRANTED;
-  }
-
-  /**
-   * Returns whether the request waits for memory. It then releases its finished reads, because the
-   * reads of other requests would wait for their reservation.
-   */
-  boolean releaseReadsIfWaiting() {
-    if (waitsForMemory) {
-      close();
-      backlogReads = null;
-    }
-    return waitsForMemory;
-  }
-
   boolean hasStartedBacklogReads() {
     return backlogReads != null;
   }
 
   void startBacklogReads(List<BacklogReads.Target> targets, int maxBytes) {
     runningTaskCount++;
-    backlogReads =
-        new BacklogReads(
-            loop,
-            diskReadBudget,
-            targets,
-            maxBytes,
-            this::checkResponseAdmitted,
-            () -> {
-              releaseReadsIfWaiting();
-              finishTask();
-            });
+    backlogReads = new BacklogReads(loop, diskReadBudget, targets, maxBytes, this::finishTask);
     backlogReads.start();
   }
 

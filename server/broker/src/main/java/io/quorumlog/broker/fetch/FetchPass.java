@@ -399,7 +399,10 @@ final class FetchPass {
       partition.subscribe();
       return true;
     }
-    if (!admitRecords(records.getSizeBytes(), limitBytes)) {
+    // Only the first batch of a response may exceed the limits (KIP-74).
+    if (recordBytes > 0 && records.getSizeBytes() > limitBytes) {
+      hasOmittedPartitions = true;
+      urgent = true;
       return true;
     }
     urgent |= records.getEndOffset() < endOffset;
@@ -408,22 +411,6 @@ final class FetchPass {
         backlogRead == null ? records.getSizeBytes() - records.estimateSharedCacheBytes() : 0;
     results.add(PartitionResult.ofRecords(partition, log, records));
     return false;
-  }
-
-  /**
-   * Returns whether the response takes {@code sizeBytes} of records. Only its first batch may
-   * exceed the limits (KIP-74). If that needs reserved memory, the response does not wait for more
-   * records.
-   */
-  private boolean admitRecords(int sizeBytes, int limitBytes) {
-    if (sizeBytes <= limitBytes
-        || (recordBytes == 0 && sizeBytes <= context.getResponseAllowanceBytes())) {
-      return true;
-    }
-    urgent = true;
-    boolean isAdmitted = recordBytes == 0 && fetch.getLookups().checkResponseAdmitted(sizeBytes);
-    hasOmittedPartitions |= !isAdmitted;
-    return isAdmitted;
   }
 
   /** Like {@link #readRecords}. The response does not wait for the store, which may be down. */
@@ -435,7 +422,6 @@ final class FetchPass {
             partition.fetchOffset,
             partition.getVisibleEndOffset(log),
             limitBytes,
-            sizeBytes -> admitRecords(sizeBytes, limitBytes),
             fetch.getStoreWaiter());
     if (records == null
         && !leader.isLeader()
@@ -448,6 +434,10 @@ final class FetchPass {
       return true;
     }
     urgent = true;
+    if (recordBytes > 0 && records.getSizeBytes() > limitBytes) {
+      hasOmittedPartitions = true;
+      return true;
+    }
     recordBytes += records.getSizeBytes();
     results.add(PartitionResult.ofRecords(partition, log, records));
     return false;

@@ -125,8 +125,7 @@ final class PendingFetch extends Deadlines.Entry {
   FetchLookups getLookups() {
     if (lookups == null) {
       lookups =
-          new FetchLookups(
-              shared.loop(), shared.leaders(), shared.diskReadBudget(), context, this::wakeUp);
+          new FetchLookups(shared.loop(), shared.leaders(), shared.diskReadBudget(), this::wakeUp);
     }
     return lookups;
   }
@@ -216,9 +215,6 @@ final class PendingFetch extends Deadlines.Entry {
   }
 
   private void completePass(FetchPass pass, boolean onlyIfUrgent) {
-    if (lookups != null && lookups.releaseReadsIfWaiting()) {
-      return;
-    }
     if (session.id == FetchSession.NO_SESSION_ID
         && !isReordered
         && pass.isLimitedByBroker(requestedMaxBytes)) {

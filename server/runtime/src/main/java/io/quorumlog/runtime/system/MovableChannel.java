@@ -12,7 +12,6 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +50,6 @@ final class MovableChannel extends ChannelDuplexHandler {
 
   /** The read buffers that another thread has passed to the owner, which has not taken them. */
   private final AtomicInteger queuedReadCount = new AtomicInteger();
-
-  private final AtomicLong writtenChunkBytes = new AtomicLong();
 
   private volatile boolean readRequested = true;
   private volatile boolean readQueueFull;
@@ -104,10 +101,6 @@ final class MovableChannel extends ChannelDuplexHandler {
     return queued == null ? 0 : queued.totalPendingWriteBytes();
   }
 
-  long getWrittenChunkBytes() {
-    return writtenChunkBytes.get();
-  }
-
   @Nullable String getPeerSubject() {
     return peerSubject;
   }
@@ -121,7 +114,6 @@ final class MovableChannel extends ChannelDuplexHandler {
    * Takes ownership of {@code output}, and calls {@code onWritten} once the socket has all of it.
    */
   void writeAndFlush(ByteBuf output, Runnable onWritten) {
-    writtenChunkBytes.addAndGet(output.readableBytes());
     channel
         .writeAndFlush(output)
         .addListener(
@@ -180,13 +172,12 @@ final class MovableChannel extends ChannelDuplexHandler {
       return;
     }
     ByteBuf chunk = frame.takeChunk(allocator);
-    int sizeBytes = chunk.readableBytes();
-    while (sizeBytes < BULK_WRITE_BYTES && !frame.isFinished()) {
+    for (int sizeBytes = chunk.readableBytes();
+        sizeBytes < BULK_WRITE_BYTES && !frame.isFinished();
+        sizeBytes += chunk.readableBytes()) {
       write(chunk);
       chunk = frame.takeChunk(allocator);
-      sizeBytes += chunk.readableBytes();
     }
-    writtenChunkBytes.addAndGet(sizeBytes);
     channel
         .writeAndFlush(chunk)
         .addListener(

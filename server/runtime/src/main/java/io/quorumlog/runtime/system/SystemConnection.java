@@ -384,11 +384,6 @@ final class SystemConnection implements Connection {
   }
 
   @Override
-  public long getWrittenChunkBytes() {
-    return channel == null ? 0 : channel.getWrittenChunkBytes();
-  }
-
-  @Override
   public int getUndeliveredBytes() {
     return reader.getCapacityBytes() + tlsInputBytes;
   }
