@@ -48,10 +48,16 @@ class CertificateReloadTest {
       Files.move(renewed.keyStoreFile(), keyStoreFile, StandardCopyOption.ATOMIC_MOVE);
       Files.writeString(secured.trustedCertificatesFile, renewed.certificatePem());
       X509Certificate certificate = readTrustedCertificate(secured);
-      for (String store : new String[] {"key", "trust"}) {
+      double expirySeconds = (double) certificate.getNotAfter().toInstant().getEpochSecond();
+      // Each listener is reloaded separately.
+      for (String labels :
+          List.of(
+              "listener=\"INTERNAL\",store=\"key\"",
+              "listener=\"INTERNAL\",store=\"trust\"",
+              "listener=\"SASL_SSL\",store=\"key\"")) {
         String series =
-            "quorumlog_certificate_expiry_timestamp_seconds{listener=\"INTERNAL\",store=\"%s\"} %s"
-                .formatted(store, (double) certificate.getNotAfter().toInstant().getEpochSecond());
+            "quorumlog_certificate_expiry_timestamp_seconds{%s} %s"
+                .formatted(labels, expirySeconds);
         Clients.waitUntil(series + " is exported", () -> fetchMetrics(secured).contains(series));
       }
       assertThat(fetchCertificate(secured)).isEqualTo(certificate);
