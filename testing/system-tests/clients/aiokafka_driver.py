@@ -62,6 +62,8 @@ async def consume_records(topic, settings):
             for records in (await consumer.getmany(timeout_ms=100)).values():
                 for record in records:
                     print_record(record.value.decode(), record)
+        # Once it is closing, 0.10.0 looks up no coordinator, and retries its last commit without end.
+        await consumer.commit()
 
 
 if __name__ == "__main__":
