@@ -18,7 +18,7 @@ An acknowledgement therefore proves that the client had the connection open afte
 The proof is about the moment of the probe, and the client may time out just after it. So a commit leaves out the partitions that others have committed since, and counts as preceding them. An InitProducerId or EndTxn that was overtaken meanwhile loses its connection.
 A deletion is applied, because refusing it would fail most OffsetDelete requests in a busy group.
 
-**What stays.** Java, and all members, repeat their requests, so their connections are still closed. A proxy that terminates TCP acknowledges for its client, so the 300 ms wait still precedes the probe wherever a wait or a close did before.
+**What stays.** Java, and all members, repeat their requests, so their connections are still closed. A proxy that terminates TCP acknowledges for its client, so the 300 ms wait still precedes the probe wherever a wait or a close did before. That was too little for commits, and [most of their closes are back](bugs/proxy-answers-probe-of-late-commit.md).
 Without epoll, the probe only checks that the channel is open. KafkaJS keeps the connection of a request that has timed out, so the probe proves nothing about its batches and offsets.
 
 **Cost.** The client's delayed acknowledgement, up to 40 ms on Linux. A request that needs no probe pays one null check.

@@ -11,7 +11,7 @@ kafka-go takes any idle connection for a request, and repeats none.
 | Accept at once a commit that lowers no offset | A late commit would undo a rewind, and so skip records |
 | Accept a connection on which the client has been answered since the newer commit | Untried. It is exact, but helps only a client that sends other requests in between |
 
-**Fix.** A non-member's suspect commit waits until [a probe](../connection-probes.md) shows that its client still has the connection, unless it is Java's.
+**Fix.** A non-member's suspect commit waits until [a probe](../connection-probes.md) shows that its client still has the connection, unless it is Java's, [another named client's, or no progress](proxy-answers-probe-of-late-commit.md).
 A pool can also follow a timed-out commit with one on an *older* connection, so every change of connection is suspect now, unless the connection is newer than the last commit.
 
 **Cost.** About 340 ms for a commit that uses another connection than its partition's last one.

@@ -235,27 +235,102 @@ class CommitOrderTest {
     assertThat(client.readOffset(0)).isEqualTo(25);
   }
 
-  /** The proxy terminates TCP, and closes its connection 500 ms after it forwards the commit. */
   @Test
-  @ExpectedToFail(
-      value = "the proxy answers the probe, so the commit looks like one of a connection pool",
-      withExceptions = AssertionError.class)
   void dropsOvertakenCommitOfUnnamedClientBehindProxy() {
     fixture.clientSoftwareName = "";
     long oldConnection = openConnection();
     commitOffset(openConnection(), 0, 20);
 
-    fixture.connectionOpenNanos = oldConnection;
-    var call = client.startCommit(0, 10, "");
-    fixture.runForMillis(500);
-    call.isAbandoned = true;
-    fixture.runForMillis(1000);
+    sendLateCommitThroughProxy(oldConnection, 10);
 
     assertThat(client.readOffset(0)).isEqualTo(20);
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 30", "true, 10"})
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void keepsRewindOfUnnamedClientBehindProxy(boolean changesCoordinator, boolean commitsAgain) {
+    fixture.clientSoftwareName = "";
+    long oldConnection = openConnection();
+    assertThat(commitOffset(oldConnection, 0, 20)).isTrue();
+    assertThat(commitOffset(openConnection(), 0, 5)).isTrue();
+    if (changesCoordinator) {
+      fixture.failOver();
+    }
+    if (commitsAgain) {
+      assertThat(commitOffset(openConnection(), 0, 5)).isTrue();
+    }
+
+    sendLateCommitThroughProxy(oldConnection, 30);
+
+    assertThat(client.readOffset(0)).isEqualTo(5);
+  }
+
+  @Test
+  void dropsOvertakenCommitOnNewerConnectionOfPoolBehindProxy() {
+    fixture.clientSoftwareName = "";
+    long[] connections = {openConnection(), openConnection()};
+    assertThat(commitOffset(connections[1], 0, 5)).isTrue();
+    assertThat(commitOffset(connections[0], 0, 20)).isTrue();
+
+    sendLateCommitThroughProxy(connections[1], 10);
+
+    assertThat(client.readOffset(0)).isEqualTo(20);
+  }
+
+  @Test
+  void keepsCommitThatArrivesWhileLateCommitWaitsBehindProxy() {
+    fixture.clientSoftwareName = "";
+    long[] connections = {openConnection(), openConnection()};
+    assertThat(commitOffset(connections[1], 0, 5)).isTrue();
+    fixture.connectionOpenNanos = connections[0];
+    client.startCommit(0, 10, "");
+    fixture.runForMillis(100);
+
+    assertThat(commitOffset(connections[1], 0, 20)).isTrue();
+    fixture.runForMillis(1000);
+
+    assertThat(client.readOffset(0)).isEqualTo(20);
+  }
+
+  @Test
+  void keepsMetadataOfLaterCommitBehindProxy() {
+    fixture.clientSoftwareName = "";
+    long oldConnection = openConnection();
+    fixture.connectionOpenNanos = openConnection();
+    GroupClient.waitForCommit(client.startCommit(0, 20, "later"));
+
+    sendLateCommitThroughProxy(oldConnection, 20);
+
+    assertThat(client.fetchOffset(0).metadata()).isEqualTo("later");
+  }
+
+  @Test
+  void dropsHigherOvertakenCommitOfNamedClientBehindProxy() {
+    assertThat(overtakeHigherCommitBehindProxy("kgo")).isEqualTo(25);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the proxy answers the probe, so the commit looks like the progress of a pool",
+      withExceptions = AssertionError.class)
+  void dropsHigherOvertakenCommitOfUnnamedClientBehindProxy() {
+    assertThat(overtakeHigherCommitBehindProxy("")).isEqualTo(25);
+  }
+
+  @Test
+  void acceptsProgressOfPoolAfterItsRewind() {
+    fixture.clientSoftwareName = "";
+    assertThat(commitOffset(openConnection(), 0, 20)).isTrue();
+    assertThat(commitOffset(openConnection(), 0, 5)).isTrue();
+
+    long[] connections = {openConnection(), openConnection()};
+    for (int index = 0; index < 6; index++) {
+      assertThat(commitOffset(connections[index % 2], 0, 5 + index / 2)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 30", "true, 25"})
   void confirmedCommitPrecedesCommitThatArrivesDuringItsProbe(
       boolean isLaterCommitRefused, long expectedOffset) {
     fixture.clientSoftwareName = "";
@@ -263,7 +338,7 @@ class CommitOrderTest {
     long newConnection = openConnection();
     assertThat(commitOffset(newConnection, 0, 20)).isTrue();
     fixture.connectionOpenNanos = oldConnection;
-    var delayed = client.startCommit(0, 10, "");
+    var delayed = client.startCommit(0, 25, "");
     fixture.runForMillis(300 + Call.PROBE_MILLIS / 4);
 
     fixture.partition.belowMinIsr = isLaterCommitRefused;
@@ -383,6 +458,25 @@ class CommitOrderTest {
 
     assertThat(deletion.isCompleted()).isTrue();
     assertThat(client.readOffset(0)).isEqualTo(-1);
+  }
+
+  /** Commits 20, then 30, which times out, and then 25. Returns the stored offset. */
+  private long overtakeHigherCommitBehindProxy(String softwareName) {
+    fixture.clientSoftwareName = softwareName;
+    long oldConnection = openConnection();
+    commitOffset(oldConnection, 0, 20);
+    commitOffset(openConnection(), 0, 25);
+    sendLateCommitThroughProxy(oldConnection, 30);
+    return client.readOffset(0);
+  }
+
+  /** The proxy terminates TCP, and closes its connection 500 ms after it forwards the commit. */
+  private void sendLateCommitThroughProxy(long connectionOpenNanos, long offset) {
+    fixture.connectionOpenNanos = connectionOpenNanos;
+    var call = client.startCommit(0, offset, "");
+    fixture.runForMillis(500);
+    call.isAbandoned = true;
+    fixture.runForMillis(1000);
   }
 
   private long openConnection() {

@@ -117,9 +117,17 @@ public enum ClientBehavior {
     return this == JAVA;
   }
 
-  /** Whether a non-member's OffsetCommit is known to be repeated on a new connection. */
-  public boolean retriesAdminCommit() {
-    return this == JAVA;
+  /**
+   * Whether a non-member's OffsetCommit that may have overtaken its own loses its connection. The
+   * admin client of librdkafka repeats none, and shares its default client id with consumers.
+   */
+  public boolean allowsClosingSuspectCommit() {
+    return this != LIBRDKAFKA;
+  }
+
+  /** Whether the client may be kafka-go, which takes any idle connection for each request. */
+  public boolean mayPoolConnections() {
+    return this == UNNAMED;
   }
 
   /** Whether EndTxn and TxnOffsetCommit are repeated after their connection has closed. */

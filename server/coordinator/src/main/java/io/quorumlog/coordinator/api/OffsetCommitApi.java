@@ -14,6 +14,7 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.MetadataView;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
+import io.quorumlog.protocol.ClientBehavior;
 import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -127,17 +128,26 @@ public final class OffsetCommitApi {
             context.getClientId(),
             context.getClientHost(),
             context.getConnectionOpenNanos());
-    Conflict conflict = shard.getCommitOrder().findConflict(commit.record(), source);
+    CommitOrder order = shard.getCommitOrder();
     GroupRecord.CommitOffsets record = commit.record();
+    Conflict conflict = order.findConflict(record, source);
     if (conflict != Conflict.NONE) {
-      if (!request.memberId().isEmpty() || !context.isConnectionConfirmed()) {
-        handleConflict(commit, conflict);
+      if (context.isConnectionConfirmed() && request.memberId().isEmpty()) {
+        record = order.removeReplacedRows(record, source, context.getConnectionLiveNanos());
+        conflict = order.findConflict(record, source);
+      }
+      if (isRefused(commit, conflict)) {
+        environment.runtime().countEvent("coordinator.overtaken_commit");
+        // No error code makes every client reconnect, and a live one would be refused again.
+        context.closeConnection(
+            "an offset commit of group %s may have been overtaken by one on a newer connection"
+                .formatted(request.groupId()));
         return;
       }
-      record =
-          shard
-              .getCommitOrder()
-              .removeReplacedRows(record, source, context.getConnectionLiveNanos());
+      if (!context.isConnectionConfirmed()) {
+        delayCommit(commit);
+        return;
+      }
     }
     boolean verifiesTopics =
         !TopicReferences.usesTopicIds(context.getApiVersion())
@@ -192,22 +202,26 @@ public final class OffsetCommitApi {
   }
 
   /**
-   * A commit that may be late is refused by closing its connection, if its client is known to
-   * commit again on a new one. Any other waits until its connection is confirmed: an
-   * administrator's, and that of a client with a connection pool.
+   * Returns whether a commit that may be late loses its connection. A probe cannot replace that,
+   * because a proxy answers it for a client that has timed out. A pool's progress is exempt: it
+   * changes connections all the time, and repeats no request.
    */
-  private void handleConflict(Commit commit, Conflict conflict) {
+  private static boolean isRefused(Commit commit, Conflict conflict) {
+    if (!commit.request().memberId().isEmpty()) {
+      return true;
+    }
+    ClientBehavior client = commit.context().getClientBehavior();
+    return switch (conflict) {
+      case NONE, OTHER_COMMITTER -> false;
+      case OWN_PROGRESS -> client.allowsClosingSuspectCommit() && !client.mayPoolConnections();
+      case OWN_REVERSAL -> client.allowsClosingSuspectCommit();
+    };
+  }
+
+  /** Submits {@code commit} again once its connection is confirmed. */
+  private void delayCommit(Commit commit) {
     RequestContext context = commit.context();
     environment.runtime().countEvent("coordinator.overtaken_commit");
-    if (!commit.request().memberId().isEmpty()
-        || (conflict == Conflict.POSSIBLY_SAME_COMMITTER
-            && context.getClientBehavior().retriesAdminCommit())) {
-      // No error code makes every client reconnect, and a live one would be refused again.
-      context.closeConnection(
-          "an offset commit of group %s may have been overtaken by one on a newer connection"
-              .formatted(commit.request().groupId()));
-      return;
-    }
     List<Commit> commits = new ArrayList<>(List.of(commit));
     delayedCommits.put(context.getConnectionOpenNanos(), commits);
     olderConnections.confirmConnection(

@@ -74,8 +74,13 @@ public final class CommitOrder {
     NONE,
     /** Another committer, or a non-member with the same identity on an older connection. */
     OTHER_COMMITTER,
-    /** A committer with the same identity, or one under an earlier coordinator. */
-    POSSIBLY_SAME_COMMITTER
+    /** A committer with the same identity, and the commit continues its progress. */
+    OWN_PROGRESS,
+    /**
+     * A committer with the same identity, or one under an earlier coordinator, and the commit may
+     * lower an offset or undo a rewind.
+     */
+    OWN_REVERSAL
   }
 
   /** A commit that was passed to the log. */
@@ -103,10 +108,27 @@ public final class CommitOrder {
     /** When the last commit arrived, in a transaction or not. */
     long lastArrivalNanos;
 
+    /** When a non-member's commit that was no progress last arrived, or may have. */
+    long lastRewindNanos = Long.MIN_VALUE;
+
     int pruneThresholdCount = MIN_PRUNED_COMMITTER_COUNT;
     int pendingCount;
 
-    boolean precedesReplacedCommit(Source source) {
+    /** {@code last} is a partition's last commit, and used another connection. */
+    boolean mayPrecedeOwnCommit(Source source, AcceptedCommit last) {
+      if (precedesReplacedCommit(source)) {
+        return true;
+      }
+      if (!source.committer.equals(last.source.committer)) {
+        return false;
+      }
+      // A committer that has returned to an older connection has a pool, which has no order.
+      boolean hasPool = !source.committer.isMember && precedesReplacedCommit(last.source);
+      return source.connectionOpenNanos
+          < (hasPool ? last.arrivalNanos : last.source.connectionOpenNanos);
+    }
+
+    private boolean precedesReplacedCommit(Source source) {
       return source.connectionOpenNanos
           < Math.max(
               unknownConnectionNanos,
@@ -139,20 +161,26 @@ public final class CommitOrder {
         if (sources == null || last == null) {
           if (source.connectionOpenNanos < takeoverNanos
               && hasStoredOffset(commit.groupId(), topic, rowIndex)) {
-            return Conflict.POSSIBLY_SAME_COMMITTER;
+            return Conflict.OWN_REVERSAL;
           }
         } else if (source.connectionOpenNanos != last.source.connectionOpenNanos) {
-          boolean isOlder = source.connectionOpenNanos < last.source.connectionOpenNanos;
-          boolean isSameCommitter = source.committer.equals(last.source.committer);
-          if ((isSameCommitter && isOlder) || sources.precedesReplacedCommit(source)) {
-            return Conflict.POSSIBLY_SAME_COMMITTER;
-          }
-          boolean mayBeLate =
-              source.committer.isMember
-                  ? isOlder && (!last.applied || lowersOffset(commit.groupId(), topic, rowIndex))
-                  : source.connectionOpenNanos < last.arrivalNanos;
-          if (mayBeLate) {
-            conflict = Conflict.OTHER_COMMITTER;
+          if (sources.mayPrecedeOwnCommit(source, last)) {
+            boolean mayBePending = !last.applied && !last.isRefused;
+            if (mayBePending
+                || source.connectionOpenNanos < sources.lastRewindNanos
+                || !isProgress(commit.groupId(), topic, rowIndex)) {
+              return Conflict.OWN_REVERSAL;
+            }
+            conflict = Conflict.OWN_PROGRESS;
+          } else if (conflict == Conflict.NONE) {
+            boolean mayBeLate =
+                source.committer.isMember
+                    ? source.connectionOpenNanos < last.source.connectionOpenNanos
+                        && (!last.applied || lowersOffset(commit.groupId(), topic, rowIndex))
+                    : source.connectionOpenNanos < last.arrivalNanos;
+            if (mayBeLate) {
+              conflict = Conflict.OTHER_COMMITTER;
+            }
           }
         }
       }
@@ -221,14 +249,18 @@ public final class CommitOrder {
       for (int rowIndex = 0; rowIndex < partitionIndexes.length; rowIndex++) {
         AcceptedCommit replaced = lastCommits.put(partitionIndexes[rowIndex], accepted);
         if (replaced == null) {
-          if (hasStoredOffset(commit.groupId(), topic, rowIndex)) {
-            sources.unknownConnectionNanos =
-                Math.max(sources.unknownConnectionNanos, takeoverNanos);
+          if (!hasStoredOffset(commit.groupId(), topic, rowIndex)) {
+            continue;
           }
+          sources.unknownConnectionNanos = Math.max(sources.unknownConnectionNanos, takeoverNanos);
+          sources.lastRewindNanos = Math.max(sources.lastRewindNanos, takeoverNanos);
         } else if (!replaced.source.committer.equals(source.committer)
             || replaced.source.connectionOpenNanos > source.connectionOpenNanos) {
           sources.replacedConnectionsNanos.merge(
               replaced.source.committer, replaced.source.connectionOpenNanos, Math::max);
+        }
+        if (!source.committer.isMember && !isProgress(commit.groupId(), topic, rowIndex)) {
+          sources.lastRewindNanos = Math.max(sources.lastRewindNanos, accepted.arrivalNanos);
         }
       }
     }
@@ -307,6 +339,17 @@ public final class CommitOrder {
 
   private boolean lowersOffset(String groupId, TopicOffsets topic, int rowIndex) {
     return topic.offsets()[rowIndex] < getStoredOffset(groupId, topic, rowIndex).offset();
+  }
+
+  /** Returns whether the row raises the stored offset, or repeats it with the same metadata. */
+  private boolean isProgress(String groupId, TopicOffsets topic, int rowIndex) {
+    CommittedOffset stored = getStoredOffset(groupId, topic, rowIndex);
+    long offset = topic.offsets()[rowIndex];
+    return offset == stored.offset()
+        ? stored
+            .metadata()
+            .equals(topic.metadata().getOrDefault(topic.partitionIndexes()[rowIndex], ""))
+        : offset > stored.offset() && !stored.equals(CommittedOffset.NONE);
   }
 
   private CommittedOffset getStoredOffset(String groupId, TopicOffsets topic, int rowIndex) {
