@@ -29,7 +29,7 @@ A broker stores its `DiskFingerprint` in `incarnations`. One that finds another 
 From there on the copy is treated like one at a new address, which `spec/handover.pml` checks with `-DCOPY`. A cleanly stopped broker can be copied freely, and one original among the ISR and ELR suffices.
 The object store gets one token for each device.
 
-Storing the fingerprint in the registration would need no local state, but would add it to every node's image.
+At first the registration did not store the fingerprint, to keep it out of every node's image. It does now, because [the file can be lost](bugs/returned-disk-without-history.md).
 
 A model-run review then looked for unchanged disks that count as copies after a reboot:
 

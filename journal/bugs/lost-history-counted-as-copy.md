@@ -17,4 +17,4 @@ But the next process wrote a new file at once. If it ended before its registrati
 
 **The opposite case.** A lost history also hides a real rollback. An original that returned after its confirmed copy, started on a full disk and crashed before its registration, led without the copy's acknowledged records.
 A process on a full disk therefore deletes the file only once it has registered, when the controller has seen the history (`CopiedDiskTest.electsNoOriginalAfterItsConfirmedCopyIfItFirstStartsOnAFullDisk`). If it crashes in between, it counts as rolled back, which keeps the data.
-By reading, a damaged file still hides such a return.
+A damaged file [hid such a return too](returned-disk-without-history.md).

@@ -13,7 +13,7 @@ A model-run test of that fix found three more intact directories that then neede
 | Case | Outcome |
 |---|---|
 | 257 starts in a row failed before the registration, and displaced the registered process from the file | Repaired: a run of processes that left the WAL unchanged loses its middle entries |
-| 0.8.0 had last run on a full disk | Repaired: the rule needs a last process of 0.9.0 |
-| The file's inode was damaged, so it could be neither replaced nor deleted, and `e2fsck` then brought back its old contents | Open. `recover` returns all records |
+| 0.8.0 had last run on a full disk | [Repaired](returned-disk-without-history.md), by the temporary file that it leaves |
+| The file's inode was damaged, so it could be neither replaced nor deleted, and `e2fsck` then brought back its old contents | Repaired: the temporary file is read |
 
 **Tests.** `CopiedDiskTest.electsNoOriginalAfterItsConfirmedCopyHasAcknowledgedRecords`, and `electsDisksThatHadNoSpaceForTheirProcessesUntilAPowerLoss` for the full disk, and `electsIntactDisksAfterMoreUnregisteredProcessesThanTheirHistoriesKeep`.

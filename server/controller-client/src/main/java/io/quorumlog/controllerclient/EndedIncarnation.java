@@ -20,6 +20,9 @@ public record EndedIncarnation(
     @Since(value = FeatureLevels.DISK_FINGERPRINTS, ignorable = true) boolean ranOnOtherDisk) {
   public static final long UNKNOWN_POSITION = -1;
 
+  /** Stands for a process that has started on this data directory, and failed to store its id. */
+  public static final UUID UNRECORDED_INCARNATION_ID = new UUID(0, 1);
+
   /** Describes a process that ran on this data directory. */
   public EndedIncarnation(UUID incarnationId, long finalWalPosition, long recoveredWalPosition) {
     this(incarnationId, finalWalPosition, recoveredWalPosition, /* ranOnOtherDisk= */ false);

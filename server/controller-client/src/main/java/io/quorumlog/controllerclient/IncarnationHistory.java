@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * tells a restart from a copy of the directory, which may be outdated while its original runs on.
  *
  * <p>A lost entry costs a proof and never creates one, so a damaged file or a full disk does not
- * stop the broker. Confined to the main loop.
+ * stop the broker. The controller then compares the fingerprint. Confined to the main loop.
  */
 public final class IncarnationHistory {
   private static final Logger LOG = LoggerFactory.getLogger(IncarnationHistory.class);
@@ -57,6 +57,10 @@ public final class IncarnationHistory {
 
   private static final VersionedFile<Contents> FILE =
       new VersionedFile<>("incarnations", 1, WireCodec.forType(Contents.class));
+
+  /** Exists only if the last write has not completed, and is then newer than {@link #FILE}. */
+  private static final VersionedFile<Contents> TEMPORARY_FILE =
+      new VersionedFile<>(FILE.getTemporaryName(), FILE.formatVersion(), FILE.codec());
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -122,6 +126,10 @@ public final class IncarnationHistory {
     return predecessors;
   }
 
+  DiskFingerprint getFingerprint() {
+    return fingerprint;
+  }
+
   void handleRegistration() {
     if (awaitsRegistration) {
       awaitsRegistration = false;
@@ -169,9 +177,15 @@ public final class IncarnationHistory {
   }
 
   private List<EndedIncarnation> readPredecessors() {
-    Contents contents;
+    Contents contents = null;
+    boolean hasFailedWrite = false;
     try {
-      contents = FILE.read(runtime.getDisk());
+      contents = TEMPORARY_FILE.read(runtime.getDisk());
+    } catch (IOException | MalformedMessageException _) {
+      hasFailedWrite = true;
+    }
+    try {
+      contents = contents != null ? contents : FILE.read(runtime.getDisk());
     } catch (IOException | MalformedMessageException e) {
       LOG.warn("Ignoring the unreadable file {}: {}", FILE.name(), e.getMessage());
       return List.of();
@@ -188,6 +202,12 @@ public final class IncarnationHistory {
     all.add(new EndedIncarnation(contents.incarnationId(), finalWalPosition, recoveredWalPosition));
     DiskFingerprint storedFingerprint = contents.fingerprint();
     storesFingerprint = storedFingerprint != null;
+    if (hasFailedWrite && !storesFingerprint) {
+      // Releases up to 0.8.0 register nevertheless, and keep the outdated file.
+      all.add(
+          new EndedIncarnation(
+              EndedIncarnation.UNRECORDED_INCARNATION_ID, UNKNOWN_POSITION, recoveredWalPosition));
+    }
     if (storedFingerprint != null && fingerprint.isCopyOf(storedFingerprint)) {
       all.replaceAll(EndedIncarnation::withOtherDisk);
       if (finalWalPosition == UNKNOWN_POSITION) {
@@ -196,7 +216,7 @@ public final class IncarnationHistory {
             runtime.getDisk().getPath());
       }
     }
-    if (all.size() > MAX_PREDECESSOR_COUNT) {
+    while (all.size() > MAX_PREDECESSOR_COUNT) {
       all.remove(findExpendableIndex(all));
     }
     return List.copyOf(all);
@@ -295,6 +315,7 @@ public final class IncarnationHistory {
   private void deleteOutdatedFile() {
     try {
       runtime.getDisk().deleteFile(FILE.name());
+      runtime.getDisk().deleteFile(TEMPORARY_FILE.name());
       runtime.getDisk().syncDirectory();
     } catch (IOException e) {
       LOG.warn("Cannot delete {}/{}: {}", runtime.getDisk().getPath(), FILE.name(), e.toString());

@@ -168,7 +168,8 @@ final class Registrar {
             lastLeaderEpoch,
             history.getPredecessors(),
             lostSyncedData,
-            supportedLevels),
+            supportedLevels,
+            history.getFingerprint()),
         this::handleResponse);
   }
 

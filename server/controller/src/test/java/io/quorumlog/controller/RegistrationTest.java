@@ -151,7 +151,7 @@ class RegistrationTest {
                 /* lastLeaderEpoch= */ -1,
                 List.of(),
                 false,
-                FeatureRange.createUpTo(FeatureLevels.LATEST)));
+                FeatureRange.createUpTo(FeatureLevels.LATEST), /* fingerprint= */ null));
 
     assertThat(decision)
         .isEqualTo(

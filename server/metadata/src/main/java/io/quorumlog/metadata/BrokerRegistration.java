@@ -1,8 +1,11 @@
 package io.quorumlog.metadata;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.config.NodeSettings;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireTag;
+import io.quorumlog.runtime.DiskFingerprint;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param rolledBack whether the broker registered below its recorded WAL position, or with another
  *     directory or another copy of it. It outlasts restarts and state changes until all replicas
  *     have caught up
+ * @param fingerprint that of the data directory at the registration, if the broker has sent it
  */
 public record BrokerRegistration(
     int brokerId,
@@ -30,9 +34,25 @@ public record BrokerRegistration(
     String rack,
     State state,
     long walPosition,
-    boolean rolledBack) {
+    boolean rolledBack,
+    @Since(value = FeatureLevels.DISK_FINGERPRINTS, ignorable = true) @Nullable DiskFingerprint fingerprint) {
   /** A metadata recovery gives this to a broker whose processes no metadata log has. */
   public static final UUID UNKNOWN_INCARNATION_ID = new UUID(0, 0);
+
+  /** A broker without a known fingerprint. */
+  public BrokerRegistration(
+      int brokerId,
+      long brokerEpoch,
+      UUID incarnationId,
+      UUID directoryId,
+      Map<String, Endpoint> clientEndpoints,
+      Endpoint internalEndpoint,
+      String rack,
+      State state,
+      long walPosition,
+      boolean rolledBack) {
+    this(brokerId, brokerEpoch, incarnationId, directoryId, clientEndpoints, internalEndpoint, rack, state, walPosition, rolledBack, /* fingerprint= */ null);
+  }
 
   /** A broker whose only client listener has the default name. */
   public BrokerRegistration(
@@ -79,7 +99,8 @@ public record BrokerRegistration(
         rack,
         newState,
         newWalPosition,
-        newRolledBack);
+        newRolledBack,
+        fingerprint);
   }
 
   /** Returns whether both are absent, or the same registration at any two WAL positions. */

@@ -1,6 +1,7 @@
 package io.quorumlog.controllerclient.message;
 
 import io.quorumlog.common.Endpoint;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.FeatureRange;
 import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.WireCodec;
@@ -10,9 +11,11 @@ import io.quorumlog.controllerclient.IsrGroupProposal;
 import io.quorumlog.controllerclient.IsrProposal;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.raft.VoterChange;
+import io.quorumlog.runtime.DiskFingerprint;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A request from a broker to the active controller. Every request may be delivered repeatedly. */
 public sealed interface ControllerRequest {
@@ -54,7 +57,9 @@ public sealed interface ControllerRequest {
       int lastLeaderEpoch,
       List<EndedIncarnation> predecessors,
       boolean lostSyncedData,
-      FeatureRange supportedLevels)
+      FeatureRange supportedLevels,
+      @Since(value = FeatureLevels.DISK_FINGERPRINTS, ignorable = true)
+          @Nullable DiskFingerprint fingerprint)
       implements ControllerRequest {}
 
   /** Proposes ISR changes for partitions that the sender leads. */

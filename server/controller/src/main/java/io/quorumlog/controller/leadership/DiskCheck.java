@@ -6,6 +6,7 @@ import io.quorumlog.controllerclient.message.ControllerRequest.Register;
 import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.RecoveryHistory.ReplacedDisk;
+import io.quorumlog.runtime.DiskFingerprint;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +31,9 @@ sealed interface DiskCheck {
   /** Compares {@code request} with the registration that it replaces. */
   static DiskCheck checkDisk(ClusterImage image, BrokerRegistration previous, Register request) {
     // The WAL positions of two directories are not comparable once both have been written.
-    if (isOtherCopy(previous, request)
-        && previous.directoryId().equals(request.directoryId())
+    if (previous.directoryId().equals(request.directoryId())
         && !previous.incarnationId().equals(BrokerRegistration.UNKNOWN_INCARNATION_ID)
-        // An earlier release could register without adding itself to the history.
-        && image.getFeatures().getBrokerRange(request.brokerId()).maxLevel()
-            >= FeatureLevels.DISK_FINGERPRINTS) {
+        && hasRunOnOtherCopy(image, previous, request)) {
       return new RolledBack(
           previous.walPosition(),
           "its last registered process ran on another copy of its directory");
@@ -44,6 +42,39 @@ sealed interface DiskCheck {
     return check instanceof Copied && image.getFeatures().level() < FeatureLevels.DISK_FINGERPRINTS
         ? new Unverified()
         : check;
+  }
+
+  /**
+   * A history that lacks the process of {@code previous} decides, unless it may have lost that
+   * entry. The disk must then have the same address and fingerprint. See {@code
+   * spec/returned-disk.pml}.
+   */
+  private static boolean hasRunOnOtherCopy(
+      ClusterImage image, BrokerRegistration previous, Register request) {
+    int previousMaxLevel = image.getFeatures().getBrokerRange(request.brokerId()).maxLevel();
+    if (previousMaxLevel < FeatureLevels.MIN_SUPPORTED
+        || (!request.predecessors().isEmpty() && !isOtherCopy(previous, request))) {
+      return false;
+    }
+    boolean mayHaveLostEntry =
+        request.predecessors().isEmpty()
+            || (previousMaxLevel < FeatureLevels.DISK_FINGERPRINTS
+                && endsWithUnrecordedProcess(request));
+    DiskFingerprint fingerprint = request.fingerprint();
+    return !mayHaveLostEntry
+        || !request.internalEndpoint().equals(previous.internalEndpoint())
+        || (fingerprint != null
+            && previous.fingerprint() != null
+            && fingerprint.isCopyOf(previous.fingerprint()));
+  }
+
+  /** Later processes that have not registered have left the WAL position unchanged. */
+  private static boolean endsWithUnrecordedProcess(Register request) {
+    return request.predecessors().stream()
+        .anyMatch(
+            ended ->
+                ended.incarnationId().equals(EndedIncarnation.UNRECORDED_INCARNATION_ID)
+                    && ended.recoveredWalPosition() == request.walPosition());
   }
 
   /**

@@ -66,7 +66,8 @@ public final class Registrations {
             diskCheck instanceof DiskCheck.RolledBack
                 || (previous != null
                     && (DiskCheck.isOtherCopy(previous, request)
-                        || BrokerTransitions.staysRolledBack(image, previous))));
+                        || BrokerTransitions.staysRolledBack(image, previous))),
+            level < FeatureLevels.DISK_FINGERPRINTS ? null : request.fingerprint());
 
     LOG.info(
         "Registering broker {} at {} with brokerEpoch={}, isDiskVerified={}",

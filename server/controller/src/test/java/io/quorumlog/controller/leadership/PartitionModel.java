@@ -188,7 +188,7 @@ final class PartitionModel {
                       /* lastLeaderEpoch= */ -1,
                       List.of(broker.predecessor),
                       false,
-                      FeatureRange.createUpTo(FeatureLevels.LATEST)))
+                      FeatureRange.createUpTo(FeatureLevels.LATEST), /* fingerprint= */ null))
               .records());
     }
   }

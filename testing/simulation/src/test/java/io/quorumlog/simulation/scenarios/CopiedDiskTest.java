@@ -8,8 +8,12 @@ import io.quorumlog.common.PartitionId;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
+import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFile;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.client.AdminRequests;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -80,6 +84,56 @@ class CopiedDiskTest {
     restoreOriginals(originals);
 
     scenario.assertStaysLeaderless();
+  }
+
+  @Test
+  void electsNoOriginalWithDamagedHistoryAfterItsConfirmedCopy() {
+    List<SimulatedDisk.Snapshot> originals =
+        restoreRecentImages(Copy.VOLUME, Scenario.createValues("second", 100));
+    recovery.confirmReplacedProcesses();
+    scenario.waitForIsr(1, 2, 3);
+    scenario.produceValues("third");
+    recovery.losePower(1, 2, 3);
+
+    startOnSnapshots(
+        originals,
+        disk -> {
+          disk.setVolumeIds(List.of("volume"));
+          disk.flipBit("incarnations", 10);
+        });
+
+    assertStaysLeaderlessAfterConfirmation();
+  }
+
+  @Test
+  void electsNoOriginalAfterPreviousReleaseHasRunOnItsCopy() {
+    startClusterOfPreviousRelease();
+    List<SimulatedDisk.Snapshot> originals =
+        restoreRecentImages(Copy.VOLUME, Scenario.createValues("second", 100));
+    scenario.waitForIsr(1, 2, 3);
+    scenario.produceValues("third");
+
+    restoreOriginals(originals);
+
+    assertStaysLeaderlessAfterConfirmation();
+  }
+
+  /** That release kept the outdated history, beside a temporary file that it could not fill. */
+  @Test
+  void electsDisksOnWhichPreviousReleaseHadNoSpaceForItsProcess() throws IOException {
+    startClusterOfPreviousRelease();
+
+    restartWithOutdatedHistories(/* keepsNewHistory= */ false);
+
+    scenario.assertReplicasHold("first");
+  }
+
+  /** A file with a damaged inode cannot be replaced, and returns after a file system check. */
+  @Test
+  void electsDisksWhoseNewHistoriesWereNotRenamed() throws IOException {
+    restartWithOutdatedHistories(/* keepsNewHistory= */ true);
+
+    scenario.assertReplicasHold("first");
   }
 
   @Test
@@ -238,13 +292,7 @@ class CopiedDiskTest {
 
   @Test
   void presumesRestartBelowFeatureLevelOfFingerprints() {
-    scenario =
-        new Scenario(
-            RecoveryScenario.createBuilder()
-                .setting(
-                    NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(),
-                    FeatureLevels.DISK_FINGERPRINTS - 1));
-    recovery = new RecoveryScenario(scenario);
+    startClusterOfPreviousRelease();
     scenario.produceValues("first");
     loseAllPower();
     changeDisks(Copy.FILES::markDisk);
@@ -252,6 +300,48 @@ class CopiedDiskTest {
     scenario.startStoppedNodes();
 
     scenario.assertReplicasHold("first");
+  }
+
+  private void startClusterOfPreviousRelease() {
+    scenario =
+        new Scenario(
+            RecoveryScenario.createBuilder()
+                .setting(
+                    NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(),
+                    FeatureLevels.DISK_FINGERPRINTS - 1));
+    recovery = new RecoveryScenario(scenario);
+  }
+
+  private void assertStaysLeaderlessAfterConfirmation() {
+    scenario.assertStaysLeaderless();
+    recovery.confirmReplacedProcesses();
+    scenario.assertStaysLeaderless();
+  }
+
+  /** Leaves the last registered processes out of {@code incarnations}, and starts the brokers. */
+  private void restartWithOutdatedHistories(boolean keepsNewHistory) throws IOException {
+    scenario.produceValues("first");
+    recovery.losePower(1, 2, 3);
+    List<byte[]> outdatedHistories =
+        IntStream.of(1, 2, 3)
+            .mapToObj(id -> scenario.getDisk(id).readDurableBytes("incarnations"))
+            .toList();
+    scenario.startStoppedNodes();
+    scenario.assertReplicasHold("first");
+    recovery.losePower(1, 2, 3);
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      Disk root = scenario.getDisk(brokerId).openRoot();
+      root.renameFile("incarnations", "incarnations.tmp");
+      try (DiskFile file = root.openFile("incarnations")) {
+        file.write(0, ByteBuffer.wrap(outdatedHistories.get(brokerId - 1)));
+        file.sync();
+      }
+      root.syncDirectory();
+      if (!keepsNewHistory) {
+        scenario.getDisk(brokerId).truncateFile("incarnations.tmp", 0);
+      }
+    }
+    scenario.startStoppedNodes();
   }
 
   /** No controller records a position after the images, which lack {@code laterValues}. */
