@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *     this epoch or a later one may hold the last copy of those records.
  * @param commitBound null unless the partition has committed nothing since a leader reported it.
  *     The image drops it with any change that may bring the ISR to its minimum.
- * @param restoredLeaderEpoch in an offsets partition, the first leader epoch after a metadata
- *     recovery, which may have been a part of a restore of all nodes
+ * @param restoredLeaderEpoch in an offsets partition, the first leader epoch after the last
+ *     possible restore of all nodes, or unclean election, from its feature level on. So it is later
+ *     than everything that was written below that level.
  */
 public record RecoveryState(
     PartitionId partitionId,
@@ -45,6 +46,10 @@ public record RecoveryState(
 
   public RecoveryState withCommitBound(@Nullable CommitBound bound) {
     return new RecoveryState(partitionId, uncleanLeaderEpoch, bound, restoredLeaderEpoch);
+  }
+
+  public RecoveryState withRestoredLeaderEpoch(int leaderEpoch) {
+    return new RecoveryState(partitionId, uncleanLeaderEpoch, commitBound, leaderEpoch);
   }
 
   /** Returns the last leader epoch that may have begun without acknowledged records, if any. */

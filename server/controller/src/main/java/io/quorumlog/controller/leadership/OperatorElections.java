@@ -1,5 +1,6 @@
 package io.quorumlog.controller.leadership;
 
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
 import io.quorumlog.controller.leadership.RecoveryRule.Election;
 import io.quorumlog.metadata.ClusterImage;
@@ -7,6 +8,7 @@ import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.RecoveryHistory;
 import io.quorumlog.metadata.RecoveryState;
+import io.quorumlog.metadata.TopicImage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -99,6 +101,11 @@ public final class OperatorElections {
   private static RecoveryState markNextEpoch(ClusterImage image, PartitionId partitionId) {
     int leaderEpoch =
         image.getNextLeaderEpoch(Objects.requireNonNull(image.getPartition(partitionId)));
-    return new RecoveryState(partitionId, leaderEpoch, /* commitBound= */ null);
+    var state = new RecoveryState(partitionId, leaderEpoch, /* commitBound= */ null);
+    TopicImage topic = Objects.requireNonNull(image.getTopic(partitionId.topicId()));
+    return topic.getName().equals(TopicImage.OFFSETS_TOPIC_NAME)
+            && image.getFeatures().level() >= FeatureLevels.TRANSACTION_RECOVERY
+        ? state.withRestoredLeaderEpoch(leaderEpoch)
+        : state;
   }
 }

@@ -94,6 +94,9 @@ public final class Registrations {
     List<MetadataRecord> records =
         new ArrayList<>(EpochSkips.planRegistrationSkip(image, request.lastLeaderEpoch()));
     records.addAll(ProcessSuccession.planSuccession(image, request, diskCheck));
+    if (previous != null && diskCheck instanceof DiskCheck.Verified) {
+      records.addAll(RestoreDetection.planRestoreMarks(image, previous, request));
+    }
     records.addAll(transitions.buildRecords());
     if (!request.supportedLevels().equals(image.getFeatures().getBrokerRange(request.brokerId()))) {
       records.add(

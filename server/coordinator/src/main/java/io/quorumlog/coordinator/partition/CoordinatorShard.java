@@ -315,6 +315,12 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
     return getImage().getRecoveryStates().getState(replica.getPartitionId()).getLossEpoch();
   }
 
+  @Override
+  public boolean hasLossAtRecordingLevel() {
+    return getImage().getRecoveryStates().getState(replica.getPartitionId()).restoredLeaderEpoch()
+        != null;
+  }
+
   public TransactionCoordinator getTransactions() {
     return transactions;
   }

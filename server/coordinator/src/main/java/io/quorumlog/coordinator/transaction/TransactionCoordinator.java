@@ -414,7 +414,9 @@ public final class TransactionCoordinator {
   }
 
   private boolean predatesUncleanElection(@Nullable Integer storedLeaderEpoch) {
-    return storedLeaderEpoch != null && storedLeaderEpoch != host.getUncleanLeaderEpoch();
+    return storedLeaderEpoch == null
+        ? host.hasLossAtRecordingLevel()
+        : storedLeaderEpoch != host.getUncleanLeaderEpoch();
   }
 
   /** Like {@code predatesUncleanElection}, but also true if {@code state} does not tell. */

@@ -24,6 +24,9 @@ public interface TransactionHost {
   /** Returns the last leader epoch whose leader may have lacked acknowledged records, if any. */
   int getUncleanLeaderEpoch();
 
+  /** Returns whether that epoch began at a feature level at which transactional ids record it. */
+  boolean hasLossAtRecordingLevel();
+
   boolean isClosed();
 
   /** Returns the least capacity among the followers, which must hold whatever is admitted. */

@@ -7,8 +7,9 @@ import io.quorumlog.storage.OpenTransaction;
 import io.quorumlog.storage.ReadableLog;
 
 /**
- * Identifies one transaction to its participants. It must have begun at a feature level at which a
- * transaction of the original protocol always follows its predecessor's marker.
+ * Identifies one transaction to its participants. If it began below the feature level at which a
+ * transaction of the original protocol always follows its predecessor's marker, a later one can
+ * pass for it.
  *
  * @param sharesEpoch whether other transactions may have {@code producerEpoch}, as in the original
  *     protocol

@@ -3,11 +3,14 @@ package io.quorumlog.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.broker.BrokerNode;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.coordinator.state.ProducerIdentity;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.ClusterNode;
+import io.quorumlog.simulation.client.AdminRequests;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.TransactionRequests;
 import java.io.IOException;
@@ -17,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.UpdateFeaturesResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -25,9 +29,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RestoredTransactionTest {
   private static final String TRANSACTIONAL_ID = "billing";
 
-  private final Scenario scenario = new Scenario(Scenario.createBuilder().brokerCount(3));
-  private final TransactionRequests requests =
-      new TransactionRequests(scenario.client, TRANSACTIONAL_ID, /* usesVersion2= */ false);
+  private Scenario scenario = new Scenario(Scenario.createBuilder().brokerCount(3));
+  private TransactionRequests requests = createRequests();
 
   @Test
   void fencedProducerStaysFencedAfterRestoreInPlace() throws IOException {
@@ -44,8 +47,78 @@ class RestoredTransactionTest {
   }
 
   @Test
+  void fencedProducerStaysFencedAfterRestoreOfCopiedFiles() {
+    var metadataLoss = new MetadataLoss(scenario);
+    ProducerIdentity predecessor = startInstance();
+    ProducerIdentity successor = restoreNodesAfterStartOfInstance(metadataLoss);
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().getDisk().setCopyName("copy"));
+    startNodes();
+
+    assertThat(addPartition(predecessor)).isEqualTo(Errors.PRODUCER_FENCED);
+    ProducerIdentity restarted = startInstance();
+    assertThat(restarted).isNotEqualTo(successor);
+    stopBrokers(1, 2, 3);
+    startNodes();
+    assertThat(addPartition(restarted)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void keepsProducerWhileEachBrokerMovesToCopyOfItsDisk() {
+    ProducerIdentity producer = startInstance();
+
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      stopBrokers(brokerId);
+      scenario.getDisk(brokerId).setCopyName("copy");
+      startNodes();
+    }
+
+    assertThat(addPartition(producer)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void restoreFencesProducerOfIdThatWasLastWrittenBelowFeatureLevelOfRestores() throws IOException {
+    ProducerIdentity predecessor = startInstanceAndRaiseLevel();
+    var metadataLoss = new MetadataLoss(scenario);
+    restoreNodesAfterStartOfInstance(metadataLoss);
+    metadataLoss.recoverMetadata(Set.of());
+    startNodes();
+
+    assertThat(addPartition(predecessor)).isEqualTo(Errors.PRODUCER_FENCED);
+    assertThat(addPartition(startInstance())).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void keepsProducerAcrossRaiseOfFeatureLevelAndRestart() {
+    ProducerIdentity producer = startInstanceAndRaiseLevel();
+
+    stopBrokers(1, 2, 3);
+    startNodes();
+
+    assertThat(addPartition(producer)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void uncleanElectionFencesProducerOfIdThatWasLastWrittenBelowFeatureLevelOfRestores() {
+    ProducerIdentity producer = startInstanceAndRaiseLevel();
+    var recovery = new RecoveryScenario(scenario);
+    recovery.losePower(1, 2, 3);
+    scenario.startBrokers(1);
+    recovery.waitUntilServingClients(1);
+    scenario.runForMillis(5000);
+    for (int brokerId : List.of(2, 3)) {
+      new AdminRequests(scenario.client, 1).confirmStopped(brokerId, _ -> {});
+    }
+    scenario.runForMillis(1000);
+
+    scenario.electUncleanLeaders(1);
+    startNodes();
+
+    assertThat(addPartition(producer)).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "only recover-metadata distinguishes a restore of all nodes from a restart",
+      value = "only recover-metadata distinguishes a rollback of all volumes from a restart",
       withExceptions = AssertionError.class)
   void fencedProducerStaysFencedAfterRestoreWithoutMetadataRecovery() {
     var metadataLoss = new MetadataLoss(scenario);
@@ -58,11 +131,7 @@ class RestoredTransactionTest {
 
   /** Returns the instance that has started after the backup. Leaves all nodes stopped. */
   private ProducerIdentity restoreNodesAfterStartOfInstance(MetadataLoss metadataLoss) {
-    for (int brokerId = 1; brokerId <= 3; brokerId++) {
-      ClusterNode broker = scenario.cluster.getBroker(brokerId);
-      broker.shutDown();
-      scenario.cluster.waitUntil("the broker has stopped", () -> !broker.getMachine().isRunning());
-    }
+    stopBrokers(1, 2, 3);
     List<ClusterNode> nodes = scenario.cluster.getNodes();
     List<SimulatedDisk.Snapshot> backups =
         nodes.stream().map(node -> node.getMachine().getDisk().takeSnapshot()).toList();
@@ -74,6 +143,41 @@ class RestoredTransactionTest {
       nodes.get(index).getMachine().getDisk().restoreSnapshot(backups.get(index));
     }
     return successor;
+  }
+
+  private ProducerIdentity startInstanceAndRaiseLevel() {
+    int level = FeatureLevels.TRANSACTION_RECOVERY;
+    scenario =
+        new Scenario(
+            Scenario.createBuilder()
+                .brokerCount(3)
+                .setting(NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(), level - 1));
+    requests = createRequests();
+    ProducerIdentity producer = startInstance();
+    stopBrokers(1, 2, 3);
+    scenario.getControllerMachines().forEach(machine -> machine.crash());
+    scenario.cluster.getNodes().forEach(node -> node.setMaxFeatureLevel(level));
+    startNodes();
+    scenario
+        .<UpdateFeaturesResponseData>callClient(
+            callback ->
+                new AdminRequests(scenario.client, 1)
+                    .raiseFeatureLevel(level, /* validateOnly= */ false, callback))
+        .getResult();
+    scenario.runForMillis(1000);
+    return producer;
+  }
+
+  private TransactionRequests createRequests() {
+    return new TransactionRequests(scenario.client, TRANSACTIONAL_ID, /* usesVersion2= */ false);
+  }
+
+  private void stopBrokers(int... brokerIds) {
+    for (int brokerId : brokerIds) {
+      ClusterNode broker = scenario.cluster.getBroker(brokerId);
+      broker.shutDown();
+      scenario.cluster.waitUntil("the broker has stopped", () -> !broker.getMachine().isRunning());
+    }
   }
 
   private void startNodes() {
