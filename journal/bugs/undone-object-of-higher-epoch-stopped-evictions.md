@@ -11,4 +11,8 @@ Epochs then no longer give the order of uploads, which kept two leaders from rej
 
 **Cost.** A rejection uploads the object's range again, even if another leader's equal object covers it.
 
-**Test.** `TierProofTest.evictsAfterRestoreHasUndoneCommitOfHigherLeaderEpoch`.
+**Second find.** A model-run review of the tests showed the same stop after an undone compaction. One object began with restored records, and ended above the log with a batch of the higher epoch. It could not be compared, so it was never rejected.
+Once the barrier shows that such an object is no successor's, its last batch is of an undone history, and no leader of this history has evicted on it. It is now rejected without a comparison.
+Ignoring it would not do: a later leader that is given its epoch again would accept it. Level 8 has no markers, and still waits until the log has grown past the object.
+
+**Tests.** `TierProofTest.evictsAfterRestoreHasUndoneCommitOfHigherLeaderEpoch` and `evictsRecordsAfterUndoneCompactionOfHigherLeaderEpoch`.

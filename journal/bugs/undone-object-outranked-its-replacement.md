@@ -15,8 +15,12 @@ A leader prefers the object with the highest history epoch that its own log has,
 | Store a marker before the replacement | Misses the third case, and a marker that has become void |
 | Prefer the earliest upload | Level 8 relies on the latest one after an undone compaction |
 | Look for the uploader epoch in the log, without a new format | A leader that has appended nothing leaves no trace there |
-| Never serve an object whose history epoch the log lacks | After an unclean election or a restore, such an object can be equal, and the only copy |
+| Never serve an object whose history epoch the log lacks | After an unclean election, such an object can be equal, and the only copy |
 
-**Cost.** Up to 11 more characters in a name. Objects from below level 9 keep their order among each other. If the right object is lost and no valid marker rejects the other, a leader still falls back to that one.
+**Cost.** Up to 11 more characters in a name. Objects from below level 9 keep their order among each other.
 
-**Tests.** `TierProofTest.keepsRejectionsOfHistoryThatAllNodesLack`, `servesCommitAgainIfSecondRestorePrecedesRejectionMarker` and `servesCommitAgainIfUndoneHistoryHadNoObjectToReject`.
+**Second fix.** If the right object was lost and no valid marker rejected the other, a leader fell back to that one, and `read_committed` skipped a committed transaction. An object whose history epoch the log lacks is now
+neither served nor used for an eviction, so it cannot become the only copy. Its offsets are uploaded again after a restore, even if it is equal. An object from before the partition's last unclean election is exempt, for the reason above.
+The fallback remains for those, for names from below level 9, and if both histories have used the same epoch. In each of them the undone object's name is one that the only right copy can have.
+
+**Tests.** `TierProofTest.keepsRejectionsOfHistoryThatAllNodesLack`, `servesCommitAgainIfSecondRestorePrecedesRejectionMarker`, `servesNoObjectOfUndoneHistoryAfterSecondRestoreAndLossOfCurrentObjects` and `servesCommitAgainIfUndoneHistoryHadNoObjectToReject`.

@@ -213,8 +213,12 @@ final class EvictionProofs {
 
   private Stream<RemoteObject> streamRejectableObjects(long maxEndOffset) {
     return streamConflicts()
-        .filter(object -> object.endOffset() <= maxEndOffset)
-        .filter(object -> isDisproven(object) && mayReject(object));
+        .filter(
+            object ->
+                catalog.endsWithUndoneBatch(object)
+                    ? object.startOffset() < maxEndOffset
+                    : object.endOffset() <= maxEndOffset && isDisproven(object))
+        .filter(this::mayReject);
   }
 
   /** A deposed leader must not reject the objects on which its successor has evicted. */

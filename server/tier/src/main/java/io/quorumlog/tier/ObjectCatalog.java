@@ -81,6 +81,9 @@ final class ObjectCatalog {
 
   private int divergedObjectCount;
 
+  /** That of the partition's last unclean election as of the last listing, if any. */
+  private int uncleanLeaderEpoch;
+
   ObjectCatalog(ReadableLog log, int leaderEpoch) {
     this.log = log;
     this.leaderEpoch = leaderEpoch;
@@ -92,6 +95,7 @@ final class ObjectCatalog {
    * @param uncleanLeaderEpoch that of the partition's last unclean election, if any
    */
   void applyListing(List<String> names, int uncleanLeaderEpoch, ControllerTerms terms) {
+    this.uncleanLeaderEpoch = uncleanLeaderEpoch;
     Set<RemoteObject> knownObjects = new HashSet<>(objects);
     objects.clear();
     futureObjects.clear();
@@ -112,7 +116,7 @@ final class ObjectCatalog {
       if (object == null) {
         continue;
       }
-      if (knownObjects.contains(object) || belongsToLog(object, uncleanLeaderEpoch)) {
+      if (knownObjects.contains(object) || belongsToLog(object)) {
         objects.add(object);
       } else if (object.endOffset() > log.getEndOffset() && object.lastEpoch() >= leaderEpoch) {
         futureObjects.add(object);
@@ -352,6 +356,14 @@ final class ObjectCatalog {
     foreignObjects.addAll(listedObjects);
   }
 
+  /**
+   * Returns whether {@code object} ends with a batch of a history that a restore has undone. No
+   * earlier leader has evicted on it, and a later one would accept it if its epoch is issued again.
+   */
+  boolean endsWithUndoneBatch(RemoteObject object) {
+    return futureObjects.contains(object) && !mayBeFromSuccessor(object);
+  }
+
   boolean mayBeFromSuccessor(RemoteObject object) {
     return object.uploaderEpoch() > leaderEpoch && !foreignObjects.contains(object);
   }
@@ -452,7 +464,7 @@ final class ObjectCatalog {
    * Two logs with a batch of the same epoch at one offset are equal up to there. Any other object
    * may be the last copy of records that an unclean election has lost, so it is never deleted.
    */
-  private boolean belongsToLog(RemoteObject object, int uncleanLeaderEpoch) {
+  private boolean belongsToLog(RemoteObject object) {
     if (object.endOffset() <= log.getEarliestOffset()) {
       return object.uploaderEpoch() >= uncleanLeaderEpoch;
     }
@@ -490,6 +502,15 @@ final class ObjectCatalog {
         : Integer.MIN_VALUE;
   }
 
+  /**
+   * An object of an undone history is neither served nor used for an eviction. One from before an
+   * unclean election may be the only copy of its records, although the log lacks its history epoch.
+   */
+  private boolean isUndoneByRestore(RemoteObject object) {
+    return computeHistoryRank(object) == Integer.MIN_VALUE
+        && object.uploaderEpoch() >= uncleanLeaderEpoch;
+  }
+
   private void selectSpans() {
     tombstoneHorizon = log.getTombstoneHorizon();
     spans.clear();
@@ -513,7 +534,7 @@ final class ObjectCatalog {
       }
       RemoteObject best = candidates.element();
       long bestEndOffset = getServedEndOffset(best);
-      if (bestEndOffset <= offset) {
+      if (bestEndOffset <= offset || isUndoneByRestore(best)) {
         candidates.remove();
         continue;
       }

@@ -187,7 +187,6 @@ class TierProofTest {
 
   /** A restore skips one leader epoch per second, and these elections use more. */
   @Test
-  @ExpectedToFail("an undone object of a higher leader epoch stops evictions")
   void evictsRecordsAfterUndoneCompactionOfHigherLeaderEpoch() {
     startCluster(new TierScenario());
 
@@ -261,6 +260,26 @@ class TierProofTest {
     laterRestores.getFirst().run();
 
     assertThat(readCommittedKeys()).isEqualTo(Scenario.createValues("open", 10));
+  }
+
+  @Test
+  void servesNoObjectOfUndoneHistoryAfterSecondRestoreAndLossOfCurrentObjects() {
+    startCluster(new TierScenario());
+    List<Runnable> laterRestores = new ArrayList<>();
+    List<StoredObject> committedObjects =
+        abortTransactionAfterRestore(() -> laterRestores.add(backUpNodes()));
+    tier.waitUntilEvicted();
+    committedObjects.forEach(object -> tier.store.getObjects().remove(object.key()));
+
+    laterRestores.getFirst().run();
+
+    var reader = new CommittedReader(scenario.client, scenario.partition, 1 << 20);
+    int leaderId = scenario.waitForLeader();
+    for (int count = 0; count < 5; count++) {
+      scenario.<FetchResponseData.PartitionData>callClient(
+          callback -> reader.fetchValues(leaderId, "", callback));
+    }
+    assertThat(reader.getNextOffset()).as("no committed record is skipped as aborted").isZero();
   }
 
   /** No leader compares the two histories' objects, because one ends with an undone batch. */
