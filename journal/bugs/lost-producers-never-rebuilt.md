@@ -18,8 +18,13 @@ or a follower needs a snapshot or a repair. A long copy then takes no optional s
 
 **Its cost:** The log is copied whole, and with only one follower back, writes wait for that. Meanwhile the log counts as damaged: it is not compacted, and after a restart it leads only once another ELR member runs, or by `recover`.
 
-**Still open:** A replica that must accept writes alone, or fill an empty follower, stores such a retry again, as an `@ExpectedToFail` test of `SpilledProducerTest` shows. Refusing unknown producers was not built:
-the retry looks like a producer's first batch or an idle one's next, and after a sequence error clients send the same records under a new epoch.
+**Third fix:** A model-run test stored 300 of 300 retries again, because a follower that was behind the log's start returned before the intact one. The leader now keeps waiting while the ELR has a member that does not itself wait for it.
+Merging a returning replica's producers into a rebuilt state was rejected: retries that arrive before that replica would still be stored again.
+
+**Its cost:** Writes wait for that member, although the leader and the other follower could make up the min ISR. A warning names it, and its unregistration, its return on an empty disk or `min.insync.replicas=1` ends the wait.
+
+**Still open:** A replica that must accept writes alone, or has no intact ELR member left, stores such a retry again, as an `@ExpectedToFail` test of `SpilledProducerTest` shows. Refusing unknown producers was not built:
+the retry looks like a producer's first batch or an idle one's next, and after a sequence error clients send the same records under a new epoch. With a min ISR of 1, a replica that leaves the ISR does not enter the ELR, so there is none to wait for.
 
 **Test:** the `leaderAloneInItsIsr` cases of `SpilledProducerTest`; in `ProducerSpillTest`,
 `rebuildsProducersAroundUnreadableBatchesOnlyOnRequest`, `compactionThatFindsLostProducersSucceedsAfterTheirRebuild` and

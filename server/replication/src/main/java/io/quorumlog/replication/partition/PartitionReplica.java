@@ -490,11 +490,19 @@ public final class PartitionReplica implements Replica {
     }
   }
 
-  /** Returns whether this leader accepts no write, and no follower waits for it to be intact. */
+  /**
+   * Returns whether this leader accepts no write, and either no follower waits for it to be intact,
+   * or a member of the ELR may still take over.
+   */
   boolean canAwaitSuccessor() {
-    return leader != null
-        && leader.getIsr().isBelowMinimum()
-        && leader.getFollowers().stream().noneMatch(FollowerProgress::isAwaitingStart);
+    if (leader == null || !leader.getIsr().isBelowMinimum()) {
+      return false;
+    }
+    int waitingMask = 0;
+    for (FollowerProgress follower : leader.getFollowers()) {
+      waitingMask |= follower.isAwaitingStart() ? follower.getReplicaBit() : 0;
+    }
+    return waitingMask == 0 || (state.elrMask() & ~waitingMask) != 0;
   }
 
   void completeProducerRepair() {

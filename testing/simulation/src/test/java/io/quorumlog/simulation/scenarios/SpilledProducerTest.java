@@ -125,6 +125,56 @@ class SpilledProducerTest {
   }
 
   @Test
+  void leaderAloneInItsIsrWaitsForElrMemberAlthoughLaggingFollowerReturnsFirst() {
+    scenario.crashAndFence(3);
+    scenario.waitForIsr(1, 2);
+    List<ProducerBatch> batches = loseProducersOfDeletedBatches(List.of(2));
+    scenario.startBrokers(3);
+    scenario.runForMillis(10_000);
+
+    scenario.startBrokers(2);
+    scenario.waitForIsr(1, 2, 3);
+
+    assertThat(scenario.getEventCount("storage.producers_rebuilt")).isZero();
+    for (int id = 0; id < PRODUCER_COUNT; id++) {
+      assertThat(produceWithRetries(batches.get(id))).isEqualTo(id);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderAloneInItsIsrRebuildsProducersForLaggingFollowerIfElrMemberIsLost(boolean isEmptied) {
+    scenario.crashAndFence(3);
+    scenario.waitForIsr(1, 2);
+    loseProducersOfDeletedBatches(List.of(2));
+    scenario.startBrokers(3);
+
+    if (isEmptied) {
+      scenario.getDisk(2).wipe();
+      scenario.startBrokers(2);
+    } else {
+      new RecoveryScenario(scenario).confirmStoppedAndUnregister(2);
+    }
+
+    scenario.cluster.waitUntil("broker 3 is in sync", () -> scenario.getState().isInSync(3));
+    assertThat(produceWithRetries(createBatch(PRODUCER_COUNT, 0))).isEqualTo(PRODUCER_COUNT);
+  }
+
+  @Test
+  void leaderAloneInItsIsrRebuildsProducersIfElrMemberHasLostItsProducersToo() {
+    scenario.crashAndFence(3);
+    scenario.waitForIsr(1, 2);
+    loseProducersOfDeletedBatches(List.of(2));
+    truncateProducerFiles(2);
+
+    scenario.startBrokers(2, 3);
+    scenario.runForMillis(20_000);
+
+    scenario.waitForIsr(1, 2, 3);
+    assertThat(produceWithRetries(createBatch(PRODUCER_COUNT, 0))).isEqualTo(PRODUCER_COUNT);
+  }
+
+  @Test
   void leaderAloneInItsIsrRebuildsProducersForWrites() {
     loseProducersOfDeletedBatches();
 
@@ -160,12 +210,16 @@ class SpilledProducerTest {
     assertThat(produceWithRetries(batches.getFirst())).isZero();
   }
 
-  /** Leaves broker 1 alone in the ISR. */
   private List<ProducerBatch> loseProducersOfDeletedBatches() {
+    return loseProducersOfDeletedBatches(List.of(2, 3));
+  }
+
+  /** Leaves broker 1 alone in the ISR, by a crash of {@code followerIds}. */
+  private List<ProducerBatch> loseProducersOfDeletedBatches(List<Integer> followerIds) {
     List<ProducerBatch> batches = produceFirstBatches(0, PRODUCER_COUNT);
     scenario.client.deleteRecords(1, scenario.partition, PRODUCER_COUNT, _ -> {});
     scenario.runForMillis(1000);
-    List.of(2, 3).forEach(scenario::crashAndFence);
+    followerIds.forEach(scenario::crashAndFence);
     scenario.waitForIsr(1);
     truncateProducerFiles(1);
     getPartitionLog(1).checkSequenceOnDisk(0, (short) 0, 0, 0, _ -> {});
