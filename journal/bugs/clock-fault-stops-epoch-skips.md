@@ -15,7 +15,7 @@ While the leader epochs are ahead, the active controller repeats that every hour
 | A random skip | Orders two histories wrongly half of the time |
 | Skip for any lead | A skew of 1 s between controllers would cost 2^23 epochs at a quick failover |
 
-**Cost.** A clock fault, or a metadata recovery, can use 2^23 epochs, and the cluster then appends one entry an hour. After at least 96 such events the skips end, and registrations alone keep epochs apart.
+**Cost.** A clock fault, or a metadata recovery, can use 2^23 epochs, and the cluster then appends one entry an hour. After at least 96 such events the skips end, and registrations alone keep epochs apart. Controllers whose clocks differ by over a minute get there in about 220 takeovers by the slower one. That was silent, and each refused skip now logs a warning. Kafka's leader epoch has 31 bits, so some limit must exist.
 
 **Left.** After a clock fault, the restored epochs differ from the lost ones but may be lower, if the backup is older than 97 days or was taken within an hour of the correction. They can repeat if both takeovers have the same clock modulo 97 days, within the epochs that one history used.
 

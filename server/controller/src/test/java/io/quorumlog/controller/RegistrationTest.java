@@ -151,7 +151,8 @@ class RegistrationTest {
                 /* lastLeaderEpoch= */ -1,
                 List.of(),
                 false,
-                FeatureRange.createUpTo(FeatureLevels.LATEST), /* fingerprint= */ null));
+                FeatureRange.createUpTo(FeatureLevels.LATEST),
+                /* fingerprint= */ null));
 
     assertThat(decision)
         .isEqualTo(

@@ -35,7 +35,8 @@ public record BrokerRegistration(
     State state,
     long walPosition,
     boolean rolledBack,
-    @Since(value = FeatureLevels.DISK_FINGERPRINTS, ignorable = true) @Nullable DiskFingerprint fingerprint) {
+    @Since(value = FeatureLevels.DISK_FINGERPRINTS, ignorable = true)
+        @Nullable DiskFingerprint fingerprint) {
   /** A metadata recovery gives this to a broker whose processes no metadata log has. */
   public static final UUID UNKNOWN_INCARNATION_ID = new UUID(0, 0);
 
@@ -51,7 +52,18 @@ public record BrokerRegistration(
       State state,
       long walPosition,
       boolean rolledBack) {
-    this(brokerId, brokerEpoch, incarnationId, directoryId, clientEndpoints, internalEndpoint, rack, state, walPosition, rolledBack, /* fingerprint= */ null);
+    this(
+        brokerId,
+        brokerEpoch,
+        incarnationId,
+        directoryId,
+        clientEndpoints,
+        internalEndpoint,
+        rack,
+        state,
+        walPosition,
+        rolledBack,
+        /* fingerprint= */ null);
   }
 
   /** A broker whose only client listener has the default name. */

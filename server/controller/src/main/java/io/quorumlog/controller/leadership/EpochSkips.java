@@ -5,6 +5,8 @@ import io.quorumlog.metadata.MetadataRecord;
 import io.quorumlog.metadata.MetadataRecord.SkipEpochs;
 import java.time.Instant;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Skips the epochs that the brokers may hold although the metadata log lacks them, as after a
@@ -12,6 +14,8 @@ import java.util.List;
  * and a broker epoch that is issued twice repeats producer ids.
  */
 public final class EpochSkips {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochSkips.class);
+
   private static final Instant CLOCK_ORIGIN = Instant.parse("2026-01-01T00:00:00Z");
 
   /** A clock beyond the year 2060 counts only modulo {@link #CLOCK_MODULUS}. */
@@ -81,9 +85,16 @@ public final class EpochSkips {
       return clockEpoch;
     }
     long skipCount = Math.floorMod(clockEpoch - epoch, CLOCK_MODULUS);
-    return skipCount >= CLOCK_MODULUS - maxIgnoredLead || epoch + skipCount > MAX_SKIPPED_EPOCH
-        ? epoch
-        : epoch + skipCount;
+    if (skipCount >= CLOCK_MODULUS - maxIgnoredLead) {
+      return epoch;
+    }
+    if (epoch + skipCount > MAX_SKIPPED_EPOCH) {
+      LOG.warn(
+          "Wrong clocks of controllers have used up the skips of epochs at epoch={}. Until every broker has registered after a restore or a metadata recovery, epochs can be issued again",
+          epoch);
+      return epoch;
+    }
+    return epoch + skipCount;
   }
 
   /** Skips the leader epochs up to {@code lastLeaderEpoch}, which a registering broker holds. */

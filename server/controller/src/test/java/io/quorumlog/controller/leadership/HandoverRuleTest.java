@@ -131,7 +131,8 @@ class HandoverRuleTest {
             -1,
             List.copyOf(history),
             false,
-            new FeatureRange(FeatureLevels.RECORDS_HANDOVERS, FeatureLevels.RECORDS_HANDOVERS), /* fingerprint= */ null);
+            new FeatureRange(FeatureLevels.RECORDS_HANDOVERS, FeatureLevels.RECORDS_HANDOVERS),
+            /* fingerprint= */ null);
     history.add(new EndedIncarnation(incarnationId, EndedIncarnation.UNKNOWN_POSITION, 0));
     if (previous != null) {
       applyRecord(new MetadataRecord.ChangeBroker(1, State.FENCED, 0, false));

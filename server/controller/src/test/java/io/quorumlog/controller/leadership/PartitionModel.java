@@ -188,7 +188,8 @@ final class PartitionModel {
                       /* lastLeaderEpoch= */ -1,
                       List.of(broker.predecessor),
                       false,
-                      FeatureRange.createUpTo(FeatureLevels.LATEST), /* fingerprint= */ null))
+                      FeatureRange.createUpTo(FeatureLevels.LATEST),
+                      /* fingerprint= */ null))
               .records());
     }
   }
