@@ -12,9 +12,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Followers that are behind, behind the log start, or damaged. */
 class CatchUpTest {
@@ -43,6 +46,18 @@ class CatchUpTest {
 
   @Test
   void admitsRestartedSlowestFollowerToAllBusyPartitionsInOneEntry() {
+    assertRestartedFollowerJoinsInOneEntry(_ -> false);
+  }
+
+  /** One of these stalls begins just before high watermarks start to wait for the follower. */
+  @ParameterizedTest
+  @ValueSource(ints = {350, 400})
+  void admitsRestartedFollowerInOneEntryDespiteLongSync(int startMillis) {
+    assertRestartedFollowerJoinsInOneEntry(
+        elapsedMillis -> elapsedMillis >= startMillis && elapsedMillis < startMillis + 180);
+  }
+
+  private void assertRestartedFollowerJoinsInOneEntry(IntPredicate isDiskStalledAtMillis) {
     List<PartitionId> partitions =
         cluster.createTopic(Collections.nCopies(100, new int[] {1, 2, 3}));
     cluster.crashAndFence(3);
@@ -50,6 +65,7 @@ class CatchUpTest {
     cluster.restartBroker(3);
     Set<Long> memberships = new HashSet<>();
     for (int step = 0; step < 1_500; step++) {
+      cluster.getMachine(3).getDisk().setStalled(isDiskStalledAtMillis.test(step));
       cluster.startAppend(1, partitions.get(step % 5), step);
       cluster.runMillis(1);
       memberships.add(partitions.stream().filter(id -> cluster.getIsr(id).contains(3)).count());

@@ -288,9 +288,7 @@ public final class Peer {
     }
     if (warmup != null
         && warmup.advanceStage(
-            environment.clock().getNanos(),
-            link != null && link.getBacklogBytes() > 0,
-            peers.getSharedAckLatencyNanos())) {
+            environment.clock().getNanos(), link, peers.getSharedAckLatencyNanos())) {
       if (warmup.getStage() == PeerWarmup.Stage.COMPLETE) {
         warmup = null;
       }

@@ -1,6 +1,7 @@
 package io.quorumlog.replication.link;
 
 import io.quorumlog.replication.ReplicationConfig;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a restarted peer may join ISRs. Its code is not compiled yet and it is copying
@@ -59,15 +60,22 @@ final class PeerWarmup {
   }
 
   /** Called once per monitor interval. Returns whether the stage has changed. */
-  boolean advanceStage(long nowNanos, boolean hasBacklog, long sharedLatencyNanos) {
+  boolean advanceStage(long nowNanos, @Nullable PeerLink link, long sharedLatencyNanos) {
     if (stage == Stage.JOINING) {
+      long joiningNanos = nowNanos - joiningStartNanos;
+      // High watermarks may have passed the frames that were sent before this stage.
+      boolean awaitsEarlierFrame =
+          link != null
+              && link.getPushStream().hasFrameOlderThan(joiningNanos)
+              && joiningNanos < config.stallTimeoutNanos();
       // The time that the peer's acknowledgements were allowed to take.
-      if (nowNanos - joiningStartNanos > sharedLatencyNanos + config.getMonitorIntervalNanos()) {
+      if (joiningNanos > sharedLatencyNanos + config.getMonitorIntervalNanos()
+          && !awaitsEarlierFrame) {
         stage = Stage.COMPLETE;
       }
       return stage == Stage.COMPLETE;
     }
-    if (hasBacklog) {
+    if (link != null && link.getBacklogBytes() > 0) {
       // Partitions that are catching up have no live frames, so the samples so far are too good.
       lastBacklogNanos = nowNanos;
       sampleCount = 0;
