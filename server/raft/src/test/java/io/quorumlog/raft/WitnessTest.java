@@ -302,6 +302,30 @@ class WitnessTest {
     assertThat(quorum.measureCommit()).isLessThan(Duration.ofSeconds(1));
   }
 
+  /** Only the witnesses have the last entry, however often the voters start. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void waitsForWitnessesIfAllVotersAreRolledBackWithoutReboot(int startCount) {
+    List<SimulatedDisk.Snapshot> images =
+        quorum.voters.stream().map(node -> node.machine.getDisk().takeSnapshot()).toList();
+    quorum.commitEntries(1);
+    quorum.waitForConvergence();
+    quorum.voters.forEach(node -> node.machine.crash());
+    quorum.observers.forEach(node -> node.machine.pause());
+    for (int index = 0; index < images.size(); index++) {
+      quorum.voters.get(index).machine.getDisk().restoreSnapshot(images.get(index));
+    }
+
+    for (int start = 0; start < startCount; start++) {
+      quorum.voters.forEach(SimulatedNode::restartProcess);
+      quorum.runForMillis(1500);
+    }
+    quorum.observers.forEach(node -> node.machine.resume());
+    quorum.runForMillis(5000);
+
+    assertThat(quorum.findLeader()).isNull();
+  }
+
   /** The copy has the disk of a witness from before the entry, and runs at another address. */
   @Test
   void ignoresVoteOfRestoredCopyOfWitness() {

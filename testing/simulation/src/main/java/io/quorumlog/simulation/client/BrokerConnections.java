@@ -89,6 +89,10 @@ final class BrokerConnections {
     links.computeIfAbsent(brokerId, Link::new).connection.setReadEnabled(false);
   }
 
+  void resumeReading(int brokerId) {
+    links.computeIfAbsent(brokerId, Link::new).connection.setReadEnabled(true);
+  }
+
   /** Returns whether the current connection to {@code brokerId} has delivered a response. */
   boolean hasAnswered(int brokerId) {
     Link link = links.get(brokerId);

@@ -73,6 +73,10 @@ public final class SimulatedClient {
     connections.stopReading(brokerId);
   }
 
+  public void resumeReading(int brokerId) {
+    connections.resumeReading(brokerId);
+  }
+
   /** Starts each later connection with an ApiVersions request that names this client library. */
   public void announceSoftware(String name, String version) {
     connections.announceSoftware(name, version);

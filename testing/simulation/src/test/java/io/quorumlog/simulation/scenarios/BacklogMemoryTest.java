@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,22 +97,84 @@ class BacklogMemoryTest {
 
   @Test
   void readsRemoteBatchOfNearlyHalfOfClientMemory() {
-    builder
-        .objectStore(new SimulatedObjectStore(simulator))
-        .setting("log.retention.check.interval.ms", 200)
-        .setting("remote.log.manager.task.interval.ms", 200);
-    writeBacklog(1, CLIENT_MEMORY_BYTES / 2 - 1000, 100);
-    cluster.setTopicConfig("backlog", "segment.ms", 300);
-    cluster.setTopicConfig("backlog", "local.retention.ms", 0);
-    cluster.setTopicConfig("backlog", "remote.storage.enable", true);
-    simulator.runFor(Duration.ofSeconds(10));
-    var localStart = new Pending<Outcome<Long>>(simulator);
-    cluster
-        .createClient(Duration.ofSeconds(3))
-        .listOffset(1, partitions.getFirst(), EARLIEST_LOCAL_TIMESTAMP, localStart::complete);
-    assertThat(localStart.waitForResult().getResult()).isPositive();
+    writeRemoteBacklog(new SimulatedObjectStore(simulator), 1, CLIENT_MEMORY_BYTES / 2 - 1000, 100);
 
     readBacklog(LIMIT_BYTES);
+  }
+
+  /** The cache holds two blocks. */
+  @Test
+  void loadsEachRemoteBlockOnceForSlowConsumers() {
+    var store = new SimulatedObjectStore(simulator);
+    builder.setting("remote.log.cache.bytes", 2 << 20);
+    writeRemoteBacklog(store, 8, 900_000);
+    cluster.getBroker(1).getMachine().setSendDelay(Duration.ofMillis(300));
+    int[] readCount = {0};
+    store.holdRequests(
+        (operation, _) -> {
+          readCount[0] += operation == SimulatedObjectStore.Operation.GET ? 1 : 0;
+          return false;
+        });
+    List<TopicPartition> unreadPartitions = new ArrayList<>(partitions);
+
+    for (TopicPartition partition : partitions) {
+      fetchFirstBatch(cluster.createClient(Duration.ofSeconds(10)), partition, unreadPartitions);
+    }
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(unreadPartitions).isEmpty();
+    assertThat(readCount[0]).as("one index and one block each").isEqualTo(2 * partitions.size());
+  }
+
+  /** Several batches of 500 kB fit into the client memory, and one of 1.5 MB. */
+  @ParameterizedTest
+  @ValueSource(ints = {500_000, 1_500_000})
+  void servesFastConsumerAtItsOwnRateBesideSlowOnes(int valueBytes) {
+    builder.setting("log.read.cache.bytes", 4 << 20);
+    writeBacklog(1, valueBytes);
+    long endNanos = simulator.getNanos() + Duration.ofSeconds(24).toNanos();
+    for (int index = 0; index < 4; index++) {
+      fetchSlowlyUntil(cluster.createClient(Duration.ofSeconds(10)), endNanos);
+    }
+    SimulatedClient fastConsumer = cluster.createClient(Duration.ofSeconds(10));
+    int fastCount = 0;
+
+    while (simulator.getNanos() < endNanos) {
+      fastCount += fetchRecordBytes(fastConsumer, 0) > 0 ? 1 : 0;
+      simulator.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(fastCount).isGreaterThan(50);
+  }
+
+  @Test
+  void servesSmallBatchesAtOnceBesideUnreadLargeOnes() {
+    builder.setting("log.read.cache.bytes", 4 << 20);
+    writeBacklog(1, 700_000, 100_000, 100_000, 100_000);
+    startUnreadFetches(6);
+    long startNanos = simulator.getNanos();
+
+    SimulatedClient consumer = cluster.createClient(Duration.ofSeconds(10));
+    for (int offset = 1; offset < recordCount; offset++) {
+      assertThat(fetchRecordBytes(consumer, offset)).isGreaterThan(100_000);
+    }
+
+    assertThat(Duration.ofNanos(simulator.getNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(200));
+  }
+
+  @Test
+  void waitsOnlyOnceForClientsThatDoNotReadLargeBatches() {
+    writeBacklog(1, repeatSize(4, 900_000));
+    startUnreadFetches(4);
+    long startNanos = simulator.getNanos();
+
+    SimulatedClient consumer = cluster.createClient(Duration.ofSeconds(10));
+    for (int offset = 0; offset < recordCount; ) {
+      offset += fetchRecordBytes(consumer, offset) > 0 ? 1 : 0;
+      assertThat(Duration.ofNanos(simulator.getNanos() - startNanos))
+          .isLessThan(Duration.ofSeconds(4));
+    }
   }
 
   @Test
@@ -169,6 +232,76 @@ class BacklogMemoryTest {
     }
 
     assertThat(cluster.getBroker(1).getMachine().getLiveBufferBytes()).isGreaterThan(4 << 20);
+  }
+
+  private void writeRemoteBacklog(
+      SimulatedObjectStore store, int partitionCount, int... valueSizesBytes) {
+    builder
+        .objectStore(store)
+        .setting("log.retention.check.interval.ms", 200)
+        .setting("remote.log.manager.task.interval.ms", 200);
+    writeBacklog(partitionCount, valueSizesBytes);
+    cluster.setTopicConfig("backlog", "segment.ms", 300);
+    cluster.setTopicConfig("backlog", "local.retention.ms", 0);
+    cluster.setTopicConfig("backlog", "remote.storage.enable", true);
+    simulator.runFor(Duration.ofSeconds(10));
+    var localStart = new Pending<Outcome<Long>>(simulator);
+    cluster
+        .createClient(Duration.ofSeconds(3))
+        .listOffset(1, partitions.getFirst(), EARLIEST_LOCAL_TIMESTAMP, localStart::complete);
+    assertThat(localStart.waitForResult().getResult()).isPositive();
+  }
+
+  private void fetchFirstBatch(
+      SimulatedClient consumer, TopicPartition partition, List<TopicPartition> unreadPartitions) {
+    consumer.sendRequest(
+        1,
+        SimulatedClient.createFetch(partition, -1, 0, LIMIT_BYTES),
+        12,
+        FetchResponseData.class,
+        outcome -> {
+          if (getRecordBytes(outcome) > 0) {
+            unreadPartitions.remove(partition);
+          } else {
+            fetchFirstBatch(consumer, partition, unreadPartitions);
+          }
+        });
+  }
+
+  private void startUnreadFetches(int clientCount) {
+    for (int index = 0; index < clientCount; index++) {
+      SimulatedClient stalled = cluster.createClient(Duration.ofSeconds(8));
+      stalled.stopReading(1);
+      startFetch(stalled, createFetch(0, LIMIT_BYTES));
+    }
+    simulator.runFor(Duration.ofMillis(300));
+  }
+
+  private int fetchRecordBytes(SimulatedClient consumer, long offset) {
+    return getRecordBytes(startFetch(consumer, createFetch(offset, 1)).waitForResult());
+  }
+
+  /** Reads each response only 1.5 s after its request. */
+  private void fetchSlowlyUntil(SimulatedClient consumer, long endNanos) {
+    consumer.stopReading(1);
+    simulator.schedule(Duration.ofMillis(1500), () -> consumer.resumeReading(1));
+    consumer.sendRequest(
+        1,
+        createFetch(0, LIMIT_BYTES),
+        12,
+        FetchResponseData.class,
+        _ -> {
+          if (simulator.getNanos() < endNanos) {
+            fetchSlowlyUntil(consumer, endNanos);
+          }
+        });
+  }
+
+  private static int getRecordBytes(Outcome<FetchResponseData> outcome) {
+    return outcome.getResult().responses().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .mapToInt(FetchResponse::recordsSize)
+        .sum();
   }
 
   private static int[] repeatSize(int count, int sizeBytes) {
