@@ -7,6 +7,7 @@ import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupCountLimitTest {
   private final CoordinatorFixture fixture =
@@ -44,6 +45,19 @@ class GroupCountLimitTest {
     assertThat(new GroupClient(larger, "billing").commitOffset(0, 1)).isEqualTo(Errors.NONE);
     assertThat(new GroupClient(larger, "search").commitOffset(0, 1))
         .isEqualTo(Errors.POLICY_VIOLATION);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each id without a digit counts as another application, and may use the reserve",
+      withExceptions = AssertionError.class)
+  void keepsReserveFromLeakedIdsWithoutDigit() {
+    var larger = new CoordinatorFixture(1, Map.of("max.groups.per.broker", "64"));
+    for (int index = 0; index < 64; index++) {
+      new GroupClient(larger, "leaked-" + "x".repeat(index)).commitOffset(0, 1);
+    }
+
+    assertThat(new GroupClient(larger, "billing").commitOffset(0, 1)).isEqualTo(Errors.NONE);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EpochSkipsTest {
   private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
@@ -80,6 +81,34 @@ class EpochSkipsTest {
     ClusterImage restored = applyTakeover(backup, START.plusSeconds(1100));
 
     assertThat(restored.getLastBrokerEpoch()).isEqualTo(lost.getLastBrokerEpoch() + 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an epoch that is ahead of the clock encodes the clock only modulo 97 days",
+      withExceptions = AssertionError.class)
+  void restoreOfOldBackupAfterClockFaultStartsAboveLostEpochs() {
+    ClusterImage corrected =
+        applyTakeover(applyTakeover(image, START.plus(Duration.ofDays(30 * 365))), START);
+    ClusterImage backup = applyTakeover(corrected, START.plus(Duration.ofDays(1)));
+
+    ClusterImage lost = applyTakeover(backup, START.plus(Duration.ofDays(90)));
+    ClusterImage restored = applyTakeover(backup, START.plus(Duration.ofDays(100)));
+
+    assertThat(restored.getMinLeaderEpoch()).isGreaterThan(lost.getMinLeaderEpoch());
+  }
+
+  /** The next broker epoch would repeat a lost one, and with it its producer ids. */
+  @Test
+  @ExpectedToFail(
+      value = "each registration puts the broker epoch a second ahead of the clock",
+      withExceptions = AssertionError.class)
+  void restoreSoonAfterBurstOfRegistrationsStartsAboveLostBrokerEpochs() {
+    ClusterImage lost = registerBrokers(image, 333);
+
+    ClusterImage restored = applyTakeover(image, START.plusSeconds(120));
+
+    assertThat(restored.getLastBrokerEpoch()).isGreaterThanOrEqualTo(lost.getLastBrokerEpoch());
   }
 
   @Test

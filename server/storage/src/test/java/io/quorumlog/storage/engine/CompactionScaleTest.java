@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One compacted partition, with all sizes and rates at about a hundredth of the defaults. */
 class CompactionScaleTest {
@@ -90,6 +91,16 @@ class CompactionScaleTest {
     long initialBytes = compactSharedSegments(SEGMENT_BYTES >> 10, headroomKibibytes, 40);
 
     assertThat(maxSegmentBytes - initialBytes).isGreaterThan(headroomKibibytes << 10);
+    assertThat(harness.simulator.getEventCount("storage.disk_nearly_full")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a rewrite then takes more than the half of the reserve that counts as free",
+      withExceptions = AssertionError.class)
+  void acceptsProducersDuringCompactionWithLittleSpaceAboveReserve() {
+    compactSharedSegments(SEGMENT_BYTES >> 10, 128, 40);
+
     assertThat(harness.simulator.getEventCount("storage.disk_nearly_full")).isZero();
   }
 

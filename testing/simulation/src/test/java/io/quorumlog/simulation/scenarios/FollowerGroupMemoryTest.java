@@ -7,7 +7,10 @@ import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.simulation.ClusterNode;
 import io.quorumlog.simulation.client.Outcome;
 import io.quorumlog.simulation.client.TransactionRequests;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -18,10 +21,13 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One follower of the only offsets partition has memory for about 45 groups. */
 class FollowerGroupMemoryTest {
   private static final int MAX_GROUP_COUNT = 60;
+  private static final int SMALL_HEAP_BYTES = 4 << 20;
+  private static final int METADATA_BYTES = 4096;
 
   private final Scenario scenario =
       new Scenario(
@@ -31,7 +37,7 @@ class FollowerGroupMemoryTest {
   private void restartFollowerWithSmallHeap() {
     ClusterNode follower = scenario.cluster.getBroker(coordinatorId % 3 + 1);
     follower.getMachine().crash();
-    follower.getMachine().setMemoryBudget(new MemoryBudget(4 << 20, 128 << 20));
+    follower.getMachine().setMemoryBudget(new MemoryBudget(SMALL_HEAP_BYTES, 128 << 20));
     scenario.startNode(follower);
     scenario.waitUntilConverged();
   }
@@ -88,6 +94,27 @@ class FollowerGroupMemoryTest {
     assertThat(joinGroup("new")).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
   }
 
+  /** Each round adds one offset to each group. */
+  @Test
+  @ExpectedToFail(
+      value = "only the coordinator's own limit bounds the growth of stored groups",
+      withExceptions = AssertionError.class)
+  void refusesGrowthOfStoredGroupsBeforeItExceedsHeapOfFollower() {
+    List<String> groupIds = Scenario.createValues("group", 20);
+    int partitionCount = SMALL_HEAP_BYTES / METADATA_BYTES / groupIds.size() + 1;
+    List<TopicPartition> partitions = scenario.cluster.createTopic("wide", partitionCount, 1);
+    groupIds.forEach(groupId -> commitOffset(groupId).maybeThrow());
+    restartFollowerWithSmallHeap();
+    Set<Errors> errors = EnumSet.noneOf(Errors.class);
+
+    for (TopicPartition partition : partitions) {
+      groupIds.forEach(groupId -> errors.add(commitOffset(groupId, partition)));
+      scenario.runForMillis(100);
+    }
+
+    assertThat(errors).contains(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+  }
+
   private Outcome<ProducerIdentity> initProducer(TransactionRequests requests) {
     return scenario.callClient(
         callback -> requests.initProducer(coordinatorId, ProducerIdentity.NONE, 60_000, callback));
@@ -110,14 +137,21 @@ class FollowerGroupMemoryTest {
   }
 
   private Errors commitOffset(String groupId) {
-    var partition = new OffsetCommitRequestPartition().setCommittedMetadata("m".repeat(4096));
+    return commitOffset(groupId, scenario.partition);
+  }
+
+  private Errors commitOffset(String groupId, TopicPartition topicPartition) {
+    var partition =
+        new OffsetCommitRequestPartition()
+            .setPartitionIndex(topicPartition.partition())
+            .setCommittedMetadata("m".repeat(METADATA_BYTES));
     var request =
         new OffsetCommitRequestData()
             .setGroupId(groupId)
             .setTopics(
                 List.of(
                     new OffsetCommitRequestTopic()
-                        .setName(scenario.partition.topic())
+                        .setName(topicPartition.topic())
                         .setPartitions(List.of(partition))));
     OffsetCommitResponseData response =
         scenario

@@ -37,6 +37,7 @@ import org.apache.kafka.common.quota.ClientQuotaFilter;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Quotas on request time, partition mutations and connection rate, with Kafka's clients and tools.
@@ -109,6 +110,25 @@ class RateQuotaTest {
       // The launcher's probe has a timeout of 1 s, and so has kafka-python after its first
       // throttle.
       assertThat(minMillis).isBetween(200L, 700L);
+    } finally {
+      setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", null);
+    }
+  }
+
+  /** A client that stays connected waits 1 s for each response. */
+  @Test
+  @ExpectedToFail(
+      value = "each new connection waits only 200 ms for the debt of its quota",
+      withExceptions = AssertionError.class)
+  void limitsClientThatKeepsReconnectingToRateOfConnectedOne() throws Exception {
+    setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", 0.00001);
+    try {
+      for (int count = 0; count < 6; count++) {
+        measureFirstResponseMillis();
+      }
+      for (int count = 0; count < 10; count++) {
+        assertThat(measureFirstResponseMillis()).isGreaterThanOrEqualTo(1000);
+      }
     } finally {
       setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", null);
     }
