@@ -119,7 +119,35 @@ Seven more read the fixes and ran them. **Again every one found a regression,** 
 | Inherited throttles; sessions of changed passwords | kafka-python's start, `cluster status`, duplicates without idempotence | Repaired |
 | The rule for returned disks; damaged inodes | Intact disks needed `recover` | Two cases are repaired, and two after `e2fsck` are open |
 
-**No tester has seen** those repairs, the order of transactions at the coordinator's memory limit, or the close of the WAL. Nobody has checked the test changes after 2fe63332, of which `RateQuotaTest` has a weaker lower bound.
+**No tester has seen** those repairs, the order of transactions at the coordinator's memory limit, or the close of the WAL.
 
 All 231 scripts of earlier finds ran on 19edbe5e, on overloaded cores, and 218 held. Seven showed bugs that were known to be open. One needs a rollback of a failed disk's broker by 0.8.0's tool, and one expects a success for a retry before the last five batches, which Kafka refuses too.
 Four ended without a verdict: two because the product now refuses their setup, and two on errors that probably came from the load.
+
+## The tests that changed after 2fe63332
+
+A third model-run review, which had written none of them, read every edit up to 1126c1ea2.
+
+| Test | Verdict |
+|---|---|
+| `RateQuotaTest` | **Weaker, as the product is:** a new connection waits 200 ms for a debt, where three took over 2 s. It is stricter in checking each of five connections, and an upper bound. The wait of 1 s is now an expected failure. The mutation case only moved its request into a helper |
+| `CertificateReloadTest` | As strict. It waits for one more series, and then still requires the new certificate at the first connection |
+| `UnconfirmedLeaderTest` | Not changed since 2fe63332. A second reading of its earlier edits confirms the verdict above |
+| `WitnessTest` | **Restored.** The two cases in which all voters are rolled back without a reboot were deleted with the controllers' restart proofs, although that rule must hold without them |
+| `BacklogMemoryTest` | **Restored.** The four tests of what the queue for large responses had broken were deleted with it. They pass, except for the assertions that no slow consumer is disconnected, which is the open bug |
+| `KcatTest`, `CoordinatorLookupTest`, `RecoverCommandTest`, `SystemSharedMemoryTest`, the mutant | They follow undone fixes, and are as exact. `CoordinatorLookupTest` also checks a cut-off broker |
+| `RecreatedTopicTest`, `MetadataHeapLimitTest`, `ParkedJoinTest`, `RestoredTransactionTest`, `KafkaJsTransactionTest`, `KafkaServerTest` and the others | More cases or assertions, with the old ones unchanged in effect |
+
+These tests had never run without their fixes. Each fails at 1126c1ea2 with only that fix reverted.
+
+| Fix | Test | Failure |
+|---|---|---|
+| 6001fc47a | `StarvedFleetTest.keepsLeadershipsOffStarvedBrokerAfterControllerFailover` | The starved broker leads again |
+| 2205ff217 | `RecoverMetadataCommandTest`, for each of the two refusals | The step succeeds |
+| 3bd7af2d4 | `RecoverCommandTest.failsClusterStartOfSecuredCopies` | `cluster start` exits with 0 |
+| dbca44ae0 | `RepeatedAdminRequestTest.endsRequestAtDisconnectWhileNoControllerIsActive` | The request is not dropped |
+| c51e02ddb | `FrozenBrokerOperationsTest.repeatsTopicDescriptionThatCutOffBrokerCouldNotConfirm` | The timeout ends the command |
+| b8704109f | `KeyCollisionGuardTest.fitsFetchOfAllPartitionsIntoSmallestClientMemory` | The request exceeds the limit on fields |
+| 551579998 | `ProcessThreadsTest.ignoresThreadThatWritesCoreFile` | The dying thread counts as runnable |
+
+`FullControllerDiskTest` passes on seeds 1 to 30. The failure of `CatchUpTest` at seed 11 was [a bug of the warm-up](bugs/busy-partitions-joined-later.md).

@@ -6,6 +6,6 @@
 
 **Fix.** Only offsets below a start offset that the broker has reported can expire. The lean fetcher already asked for it after `OFFSET_OUT_OF_RANGE`. A stock consumer, which resets its position silently, now asks after each gap.
 
-**What remains.** A start offset that rises somewhat too early passes, as the manual says. A writability probe's record among the expired offsets has no sequence, so it can excuse one missing record right after them.
+**What remains.** A start offset that rises somewhat too early passes, as the manual says. The benchmark does not know the stored batches' sizes, so `SizeRetentionTest` checks the store's bound for every limit, and fails if an extent counts one byte too many. A writability probe's record among the expired offsets has no sequence, so it can excuse one missing record right after them.
 
 **Tests.** `RecordCheckerTest.rejectsOffsetGapWithoutStartOffset` failed before the fix. `rejectsOffsetGapAboveStartOffset` covers the stock consumer's case.

@@ -22,6 +22,7 @@ The whole test committed 217 transactions without a timeout, and 100 producers o
 **Open.**
 
 - An oversized transaction is recognized only when it reaches the bound, and its abort takes 48 bytes in each partition that it has written. A producer that repeats one of 13,000 partitions had no timeout, but still filled the limit on aborted transactions in four attempts.
-- Each coordinating broker has its own queue. If their first transactions together need more than the reserve, they still wait until a timeout (not run).
+- Each coordinating broker has its own queue. If their first transactions together need more than the reserve, they still wait until a timeout. In the simulator, two of 240 partitions stop at 217 each, and commit on one coordinator.
+- The others keep what they took before the reserve. So on one coordinator, two of 350 partitions stop at 256 and 177, although either fits alone.
 
-**Tests.** `TransactionMemoryLimitTest`.
+**Tests.** `TransactionMemoryLimitTest`, and `LargeTransactionsTest` with those two expected failures.
