@@ -150,4 +150,4 @@ These tests had never run without their fixes. Each fails at 1126c1ea2 with only
 | b8704109f | `KeyCollisionGuardTest.fitsFetchOfAllPartitionsIntoSmallestClientMemory` | The request exceeds the limit on fields |
 | 551579998 | `ProcessThreadsTest.ignoresThreadThatWritesCoreFile` | The dying thread counts as runnable |
 
-`FullControllerDiskTest` passes on seeds 1 to 30. The failure of `CatchUpTest` at seed 11 was [a bug of the warm-up](bugs/busy-partitions-joined-later.md).
+`FullControllerDiskTest` passes on seeds 1 to 100. Without b1e88e02 it fails on 18, 24 and 37 of the first 40, but not on its own seed, so it now runs those too. The failure of `CatchUpTest` at seed 11 was [a bug of the warm-up](bugs/busy-partitions-joined-later.md).

@@ -10,4 +10,4 @@
 
 **Cost.** One sync on each controller for each change of voters or witnesses.
 
-**Test.** `FullControllerDiskTest`, unchanged.
+**Test.** `FullControllerDiskTest`, whose seeds 18, 24 and 37 fail without the fix.

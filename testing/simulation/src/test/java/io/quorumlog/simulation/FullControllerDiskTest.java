@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorumlog.simulated.Simulator;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullControllerDiskTest {
   /**
    * The voter with the longest log is preferred, but this one halts whenever it raises its epoch.
+   * With the last three seeds, the controllers crash just after a change of witnesses.
    */
-  @Test
-  void electsALeaderWhileAControllerWithAFullDiskKeepsRestarting() {
-    SimulatedCluster cluster = SimulatedCluster.builder().seed(7).build();
+  @ParameterizedTest
+  @ValueSource(longs = {7, 18, 24, 37})
+  void electsALeaderWhileAControllerWithAFullDiskKeepsRestarting(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.builder().seed(seed).build();
     Simulator simulator = cluster.getSimulator();
     ClusterNode oldLeader =
         cluster.getControllers().stream()

@@ -23,8 +23,7 @@ class LargeTransactionsTest {
   private final Scenario scenario =
       new Scenario(
           Scenario.createBuilder().brokerCount(3).setting("offsets.topic.num.partitions", 3));
-  private final List<TopicPartition> partitions =
-      scenario.cluster.createTopic("wide", 350, 1);
+  private final List<TopicPartition> partitions = scenario.cluster.createTopic("wide", 350, 1);
 
   private final class Transaction {
     private final TransactionRequests requests;
@@ -35,7 +34,8 @@ class LargeTransactionsTest {
 
     Transaction(String transactionalId, int partitionCount) {
       this.partitionCount = partitionCount;
-      requests = new TransactionRequests(scenario.client, transactionalId, /* usesVersion2= */ false);
+      requests =
+          new TransactionRequests(scenario.client, transactionalId, /* usesVersion2= */ false);
       coordinatorId = scenario.cluster.getCoordinatorId(transactionalId);
       int timeoutMillis = (int) TRANSACTION_TIMEOUT.toMillis();
       producer =
@@ -55,12 +55,15 @@ class LargeTransactionsTest {
       Outcome<Boolean> outcome =
           scenario.callClient(
               callback ->
-                  requests.addPartition(coordinatorId, producer, partitions.get(participantCount), callback));
+                  requests.addPartition(
+                      coordinatorId, producer, partitions.get(participantCount), callback));
       if (outcome.error() == Errors.COORDINATOR_LOAD_IN_PROGRESS) {
         scenario.runForMillis(10);
         return;
       }
-      assertThat(outcome.error()).as("after %d participants", participantCount).isEqualTo(Errors.NONE);
+      assertThat(outcome.error())
+          .as("after %d participants", participantCount)
+          .isEqualTo(Errors.NONE);
       if (++participantCount == partitionCount) {
         Outcome<ProducerIdentity> commit =
             scenario.callClient(
