@@ -144,6 +144,9 @@ public final class FeatureLevels {
   /** The lowest level at which no leader relies on a replica to remember 64 producers' markers. */
   public static final int FEW_RECENT_MARKERS = 9;
 
+  /** The lowest level whose checkpoints hold aborted transactions in packed blocks. */
+  public static final int PACKS_ABORTED_TRANSACTIONS = 9;
+
   /** The lowest level at which a broker tells its peers how full its transaction memory is. */
   public static final int REPORTS_TRANSACTION_LOAD = 9;
 

@@ -395,7 +395,7 @@ final class CheckpointWriter {
             segments,
             producerFiles.toStored(),
             tailFrames,
-            viewStoredLogs(logs),
+            viewStoredLogs(logs, state.featureLevel),
             manifestFile);
     int checkpointFileBytes =
         checkpoint.writeTemporaryCopies(disk) + manifestWriter.getLastEditBytes();
@@ -427,12 +427,12 @@ final class CheckpointWriter {
    * Returns a view that converts each log as it is encoded. Copies of all logs would survive the
    * collections during the encoding, and lengthen their pauses.
    */
-  private static List<LogState.Stored> viewStoredLogs(SortedMap<PartitionId, LogState> logs) {
+  private static List<LogState.Stored> viewStoredLogs(SortedMap<PartitionId, LogState> logs, int featureLevel) {
     List<Map.Entry<PartitionId, LogState>> entries = List.copyOf(logs.entrySet());
     return new AbstractList<>() {
       @Override
       public LogState.Stored get(int index) {
-        return entries.get(index).getValue().toStored(entries.get(index).getKey());
+        return entries.get(index).getValue().toStored(entries.get(index).getKey(), featureLevel);
       }
 
       @Override

@@ -1,6 +1,7 @@
 package io.quorumlog.storage.engine;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.StateSnapshot;
 import io.quorumlog.storage.producer.ProducerScan;
 import io.quorumlog.storage.state.LogState;
@@ -9,14 +10,14 @@ import io.quorumlog.storage.state.StoredProducer;
 import io.quorumlog.storage.state.TransactionTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a snapshot of one log: the producer files, which are immutable, and then the state that was
- * in memory, which is encoded at once.
+ * in memory, which is captured at once.
  */
 final class SnapshotReader implements StateSnapshot {
   private final ProducerLookup lookup;
@@ -26,6 +27,7 @@ final class SnapshotReader implements StateSnapshot {
   private final long nowMillis;
   private final ProducerScan scan;
   private final ArrayDeque<SnapshotChunk> memoryChunks = new ArrayDeque<>();
+  private final Iterator<AbortedTransaction> aborted;
   private final Runnable lossHandler;
 
   /** A rebuild of the log's producers does not repair this snapshot. */
@@ -47,9 +49,7 @@ final class SnapshotReader implements StateSnapshot {
     this.hasLostProducers = state.hasLostProducers();
     captureProducers();
     TransactionTable.Stored transactions = state.copyTransactionsAt(offset);
-    transactions.aborted().stream()
-        .gather(Gatherers.windowFixed(SnapshotChunk.Aborted.MAX_TRANSACTION_COUNT))
-        .forEach(window -> memoryChunks.add(new SnapshotChunk.Aborted(window)));
+    this.aborted = transactions.iterateAborted();
     memoryChunks.add(
         new SnapshotChunk.End(
             state.epochs.listEpochsBefore(state.startOffset),
@@ -73,7 +73,7 @@ final class SnapshotReader implements StateSnapshot {
   @Override
   public void readChunk(Consumer<byte @Nullable []> callback) {
     if (scan.isFinished()) {
-      callback.accept(encodeIfIntact(memoryChunks.remove()));
+      callback.accept(encodeIfIntact(takeMemoryChunk()));
       return;
     }
     lookup.readParts(
@@ -93,6 +93,18 @@ final class SnapshotReader implements StateSnapshot {
   @Override
   public void close() {
     lookup.closeScan(scan);
+  }
+
+  /** The aborted transactions precede the last chunk, and are unpacked one chunk at a time. */
+  private SnapshotChunk takeMemoryChunk() {
+    if (memoryChunks.size() > 1 || !aborted.hasNext()) {
+      return memoryChunks.remove();
+    }
+    List<AbortedTransaction> transactions = new ArrayList<>();
+    while (aborted.hasNext() && transactions.size() < SnapshotChunk.Aborted.MAX_TRANSACTION_COUNT) {
+      transactions.add(aborted.next());
+    }
+    return new SnapshotChunk.Aborted(transactions);
   }
 
   private void captureProducers() {

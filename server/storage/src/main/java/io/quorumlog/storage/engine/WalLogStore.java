@@ -148,6 +148,8 @@ public final class WalLogStore implements LogStore {
             checkpointer::getCleanerTemporaryBytes,
             this::handleDiskSpace);
     wal.setDiskFullListener(this::handleFailedWrite);
+    // Each log measures its transactions by this level.
+    this.featureLevel = recovered.state().featureLevel;
     recovered
         .state()
         .logs
@@ -156,7 +158,6 @@ public final class WalLogStore implements LogStore {
                 logs.put(partitionId, new WalPartitionLog(this, wal, partitionId, state)));
     this.scrubber = new Scrubber(loop, settings, recovered.disk(), checkpointer, coldReader, logs);
     this.hasUnacknowledgedLoss = recovered.state().hasUnacknowledgedLoss;
-    this.featureLevel = recovered.state().featureLevel;
     enableBypassIfSupported();
     this.recoveredPosition = recovered.recoveredPosition();
     this.hasSkippedWalEntries = recovered.hasSkippedWalEntries();
@@ -249,6 +250,7 @@ public final class WalLogStore implements LogStore {
       featureLevel = level;
       wal.appendEntry(WalEntry.Type.FEATURE_LEVEL, WalEntry.NO_PARTITION, level);
       enableBypassIfSupported();
+      logs.values().forEach(WalPartitionLog::measureTransactions);
       wal.requestSync();
     }
   }

@@ -664,7 +664,7 @@ final class WalPartitionLog implements PartitionLog {
 
   /** Returns a copy of the state without the cached batches that are in segments. */
   LogState copyState() {
-    LogState copy = LogState.fromStored(state.toStored(partitionId));
+    LogState copy = LogState.fromStored(state.toStored(partitionId, FeatureLevels.LATEST));
     copy.blockEndOffset = state.blockEndOffset;
     copy.tail.removeFirst(copy.tail.findBatch(copy.getCheckpointedOffset()));
     return copy;
@@ -759,12 +759,12 @@ final class WalPartitionLog implements PartitionLog {
     }
   }
 
-  private void measureTransactions() {
+  void measureTransactions() {
     if (state.transactions != null || openTransactionBytes + abortedTransactionBytes != 0) {
       state.removeObsoleteTransactions();
       state.removeExcessMarkers(store.getFeatureLevel());
       long openBytes = state.transactions == null ? 0 : state.transactions.getOpenBytes();
-      long abortedBytes = state.transactions == null ? 0 : state.transactions.getAbortedBytes();
+      long abortedBytes = state.transactions == null ? 0 : state.transactions.getAbortedBytes(store.getFeatureLevel());
       store
           .getTransactionMemory()
           .addBytes(openBytes - openTransactionBytes, abortedBytes - abortedTransactionBytes);

@@ -180,7 +180,7 @@ public final class LogState {
   }
 
   /** The producers of the result must be encoded before this state changes again. */
-  public Stored toStored(PartitionId partitionId) {
+  public Stored toStored(PartitionId partitionId, int featureLevel) {
     removeObsoleteTransactions();
     return new Stored(
         partitionId,
@@ -201,7 +201,7 @@ public final class LogState {
         inheritedHorizon,
         lastGapEndOffset,
         snapshot.equals(SnapshotState.NONE) ? null : snapshot,
-        transactions == null ? null : transactions.toStored(),
+        transactions == null ? null : transactions.toStored(featureLevel),
         unreadable.hasUnlocatedDamage() ? List.of() : unreadable.ranges(),
         remoteStartOffset,
         remoteSummary);

@@ -1,7 +1,9 @@
 package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
+import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.common.TransactionMarker;
+import io.quorumlog.common.wire.Since;
 import io.quorumlog.storage.AbortedTransaction;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.MarkerBatch;
@@ -9,6 +11,7 @@ import io.quorumlog.storage.OpenTransaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -21,18 +24,32 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TransactionTable {
   private static final int OPEN_HEAP_BYTES = 160;
+
+  /** An {@link AbortedTransaction} in a list, as a checkpoint of a lower level is decoded. */
   private static final int ABORTED_HEAP_BYTES = 48;
 
   /** A transaction whose marker may still be truncated. */
   public record Ended(OpenTransaction transaction, long markerOffset) {}
 
-  /** The stored form. */
+  /** The stored form. The feature level decides which of the last two components is used. */
   public record Stored(
       List<OpenTransaction> open,
       List<Ended> ended,
       List<RecentMarkers.Entry> markers,
-      List<AbortedTransaction> aborted) {
-    static final Stored EMPTY = new Stored(List.of(), List.of(), List.of(), List.of());
+      List<AbortedTransaction> aborted,
+      @Since(FeatureLevels.PACKS_ABORTED_TRANSACTIONS) List<byte[]> abortedBlocks) {
+    static final Stored EMPTY = new Stored(List.of(), List.of(), List.of(), List.of(), List.of());
+
+    /** Decodes the aborted transactions as they are read, in the order of their markers. */
+    public Iterator<AbortedTransaction> iterateAborted() {
+      return loadAborted().iterateFrom(0);
+    }
+
+    private AbortedTransactions loadAborted() {
+      var transactions = new AbortedTransactions(abortedBlocks);
+      transactions.addTransactions(aborted);
+      return transactions;
+    }
   }
 
   /** In the order of their first offsets. */
@@ -49,26 +66,28 @@ public final class TransactionTable {
 
   TransactionTable(Stored stored) {
     ended = new ArrayDeque<>(stored.ended());
-    aborted = new AbortedTransactions(stored.aborted());
+    aborted = stored.loadAborted();
     markers = new RecentMarkers(stored.markers());
     replaceOpenTransactions(stored.open());
     updateEndedFirstOffset();
   }
 
-  Stored toStored() {
+  Stored toStored(int featureLevel) {
+    boolean isPacked = featureLevel >= FeatureLevels.PACKS_ABORTED_TRANSACTIONS;
     return new Stored(
         listOpenTransactions(),
         List.copyOf(ended),
         markers.copyEntries(),
-        aborted.copyBefore(Long.MAX_VALUE));
+        isPacked ? List.of() : aborted.listOverlapping(0, Long.MAX_VALUE),
+        isPacked ? aborted.copyBlocks() : List.of());
   }
 
   /** Returns the state as of {@code offset}, which is at least the high watermark. */
   Stored copyStateAt(long offset) {
-    var copy = new TransactionTable(toStored());
+    var copy = new TransactionTable(toStored(FeatureLevels.LATEST));
     copy.truncateTo(offset);
     copy.applyHighWatermark(offset);
-    return copy.toStored();
+    return copy.toStored(FeatureLevels.LATEST);
   }
 
   /** Estimates the heap of the transactions without a committed marker. */
@@ -76,9 +95,14 @@ public final class TransactionTable {
     return (long) OPEN_HEAP_BYTES * (openByProducerId.size() + ended.size());
   }
 
-  /** Estimates the heap that returns only when records are removed. */
-  public long getAbortedBytes() {
-    return (long) ABORTED_HEAP_BYTES * aborted.getCount();
+  /**
+   * Estimates the heap that returns only when records are removed. Below the level that stores them
+   * packed, it is what a start or a rollback needs.
+   */
+  public long getAbortedBytes(int featureLevel) {
+    return featureLevel >= FeatureLevels.PACKS_ABORTED_TRANSACTIONS
+        ? aborted.getHeapBytes()
+        : ABORTED_HEAP_BYTES * aborted.getCount();
   }
 
   public int getOpenCount() {
@@ -140,12 +164,17 @@ public final class TransactionTable {
   /** Undoes the batches from {@code endOffset} on, also those that only a snapshot has covered. */
   void truncateTo(long endOffset) {
     SequencedMap<Long, OpenTransaction> restoredByOffset = new LinkedHashMap<>();
-    for (AbortedTransaction lost : aborted.extractFrom(endOffset)) {
+    for (var suffix = aborted.iterateFrom(endOffset); suffix.hasNext(); ) {
+      AbortedTransaction lost = suffix.next();
+      // A snapshot's other transactions may be too many for the map.
+      if (lost.firstOffset() < endOffset) {
       restoredByOffset.put(
           lost.firstOffset(),
           new OpenTransaction(
               lost.producerId(), (short) 0, lost.firstOffset(), 0, null, /* isAborted= */ true));
+      }
     }
+    aborted.removeFrom(endOffset);
     while (!ended.isEmpty() && ended.getLast().markerOffset() >= endOffset) {
       OpenTransaction transaction = ended.removeLast().transaction();
       restoredByOffset.put(transaction.firstOffset(), transaction);
@@ -169,9 +198,10 @@ public final class TransactionTable {
 
   /** Adds a snapshot's {@code transactions}, of which it has those below {@code endOffset}. */
   void addAborted(List<AbortedTransaction> transactions, long endOffset) {
-    transactions.stream()
-        .filter(transaction -> transaction.markerOffset() >= endOffset)
-        .forEach(aborted::addTransaction);
+    aborted.addTransactions(
+        transactions.stream()
+            .filter(transaction -> transaction.markerOffset() >= endOffset)
+            .toList());
   }
 
   void installSnapshot(List<OpenTransaction> open, List<RecentMarkers.Entry> markerEntries) {
@@ -201,12 +231,12 @@ public final class TransactionTable {
     ended.add(new Ended(open, offset));
     endedFirstOffset = Math.min(endedFirstOffset, open.firstOffset());
     if (!marker.isCommit()) {
-      aborted.addTransaction(
+      aborted.addTransactions(List.of(
           new AbortedTransaction(
               open.producerId(),
               open.firstOffset(),
               offset,
-              Math.min(offset + 1, findOpenOffset())));
+              Math.min(offset + 1, findOpenOffset()))));
     }
   }
 

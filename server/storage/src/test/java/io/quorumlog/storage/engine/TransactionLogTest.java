@@ -279,9 +279,48 @@ class TransactionLogTest {
       value = "aborted transactions are never spilled from the heap",
       withExceptions = AssertionError.class)
   void acceptsTransactionsHoweverManyHaveAborted() {
-    abortTransactionsUntilLimit();
+    startSmallStore(FeatureLevels.LATEST);
+    abortIrregularTransactions(100_000);
     harness.waitForCheckpoint();
 
+    assertThat(getLog().isAcceptingTransactions()).isTrue();
+  }
+
+  @Test
+  void repeatedAttemptsOfOneTransactionTakeNoFurtherMemory() {
+    startSmallStore(FeatureLevels.PACKS_ABORTED_TRANSACTIONS);
+    abortRepeatedTransaction();
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+
+    assertThat(harness.store.getTransactionLoadPercent()).isZero();
+    assertThat(getLog().listAbortedTransactions(0, entries.size())).hasSize(10_000);
+  }
+
+  @Test
+  void raisedLevelReturnsTheMemoryThatARollbackWouldNeed() {
+    abortTransactionsUntilLimit();
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    assertThat(getLog().isAcceptingTransactions()).isFalse();
+
+    harness.store.raiseFeatureLevel(FeatureLevels.PACKS_ABORTED_TRANSACTIONS);
+    assertThat(getLog().isAcceptingTransactions()).isTrue();
+  }
+
+  @Test
+  void keepsPackedTransactionsUpToTheLimitThroughRestartAndCopy() {
+    startSmallStore(FeatureLevels.PACKS_ABORTED_TRANSACTIONS);
+    List<AbortedTransaction> expected = abortIrregularTransactions(100_000);
+    // The limit is that of 6,990 transactions of 48 bytes.
+    assertThat(expected.size()).isBetween(50_000, 99_999);
+    harness.waitForCheckpoint();
+    harness.restartAfterPowerLoss();
+    assertThat(getLog().isAcceptingTransactions()).isFalse();
+    copyLog();
+
+    assertThat(getLog().listAbortedTransactions(0, entries.size())).isEqualTo(expected);
+    getLog().advanceStartOffset(1000);
     assertThat(getLog().isAcceptingTransactions()).isTrue();
   }
 
@@ -303,10 +342,34 @@ class TransactionLogTest {
   }
 
   private void abortTransactionsUntilLimit() {
+    startSmallStore(FeatureLevels.PACKS_ABORTED_TRANSACTIONS - 1);
+    abortRepeatedTransaction();
+  }
+
+  private void startSmallStore(int featureLevel) {
     harness = new StoreHarness(1);
     harness.settings = new Settings(Map.of());
     harness.machine.setMemoryBudget(new MemoryBudget(32 << 20, 128 << 20));
     harness.startStore();
+    harness.store.raiseFeatureLevel(featureLevel);
+  }
+
+  /** Aborts transactions of 1,000 producers until the log refuses one, or {@code maxCount}. */
+  private List<AbortedTransaction> abortIrregularTransactions(int maxCount) {
+    var random = new Random(1);
+    List<AbortedTransaction> aborted = new ArrayList<>();
+    while (aborted.size() < maxCount && getLog().isAcceptingTransactions()) {
+      int producerId = random.nextInt(1000);
+      long offset = entries.size();
+      appendRecord(producerId, "a");
+      appendMarker(producerId, false);
+      commitEntries();
+      aborted.add(new AbortedTransaction(producerId, offset, offset + 1, offset + 2));
+    }
+    return aborted;
+  }
+
+  private void abortRepeatedTransaction() {
     for (int count = 0; count < 10_000 && getLog().isAcceptingTransactions(); count++) {
       appendRecord(1, "a");
       appendMarker(1, false);
