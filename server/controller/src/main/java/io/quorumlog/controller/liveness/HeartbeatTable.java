@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The latest heartbeat and the recent delays of each broker process, by incarnation id. */
@@ -57,9 +58,11 @@ final class HeartbeatTable {
   private final PauseAwareClock clock;
   private final LivenessTimeouts timeouts;
   private final NodeHeaps heaps;
+  private final Supplier<ClusterImage> imageSupplier;
   private final Map<UUID, Entry> entries = new LinkedHashMap<>();
 
-  HeartbeatTable(PauseAwareClock clock, LivenessTimeouts timeouts, NodeHeaps heaps) {
+  HeartbeatTable(PauseAwareClock clock, LivenessTimeouts timeouts, NodeHeaps heaps, Supplier<ClusterImage> imageSupplier) {
+    this.imageSupplier = imageSupplier;
     this.heaps = heaps;
     this.clock = clock;
     this.timeouts = timeouts;
@@ -265,8 +268,12 @@ final class HeartbeatTable {
   }
 
   private Entry getOrCreateEntry(Heartbeat heartbeat) {
-    heaps.recordBroker(heartbeat.brokerId(), heartbeat.maxHeapBytes());
-    return entries.computeIfAbsent(heartbeat.incarnationId(), _ -> new Entry(heartbeat));
+    Entry entry = entries.computeIfAbsent(heartbeat.incarnationId(), _ -> new Entry(heartbeat));
+    // Another process with this broker id may exit without ever registering.
+    if (isRegistered(entry, imageSupplier.get())) {
+      heaps.recordBroker(heartbeat.brokerId(), heartbeat.maxHeapBytes());
+    }
+    return entry;
   }
 
   private Observation observeEntry(Entry entry) {

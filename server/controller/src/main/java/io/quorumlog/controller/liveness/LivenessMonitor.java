@@ -97,7 +97,7 @@ public final class LivenessMonitor {
     this.listener = listener;
     Network network = loop.getNetwork();
     this.clock = new PauseAwareClock(loop, timeouts.getTickNanos());
-    this.table = new HeartbeatTable(clock, timeouts, heaps);
+    this.table = new HeartbeatTable(clock, timeouts, heaps, this::getImage);
     this.server =
         new HeartbeatServer(loop, timeouts, table, heaps.getOwnHeapBytes(), new HeartbeatEvents());
     this.pauseReports = new PauseReportServer(table);
@@ -235,6 +235,10 @@ public final class LivenessMonitor {
     return request.service() == Service.BROKER_PROBE && broker != null
         ? broker.internalEndpoint()
         : null;
+  }
+
+  private ClusterImage getImage() {
+    return detector.getImage();
   }
 
   private void runTick() {

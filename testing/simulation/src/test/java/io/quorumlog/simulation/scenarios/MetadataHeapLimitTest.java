@@ -20,7 +20,6 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The node with the smallest heap limits the metadata that clients can create. */
 class MetadataHeapLimitTest {
@@ -75,9 +74,6 @@ class MetadataHeapLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the refused process's heap counts for the previous registration of its node id",
-      withExceptions = AssertionError.class)
   void admitsMetadataAfterExitOfEmptyBrokerWhoseHeapCannotHoldIt() {
     createMetadataBeyondSmallHeap();
     scenario.crashAndFence(5);
