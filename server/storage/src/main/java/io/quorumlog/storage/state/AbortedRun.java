@@ -1,6 +1,7 @@
 package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.common.wire.Varints;
 import io.quorumlog.storage.AbortedTransaction;
@@ -12,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * Consecutive aborted transactions of one producer, each of which equals its predecessor shifted by
  * {@code stride} offsets. The attempts of a transaction that keeps failing are often one run.
  *
- * <p>A block is a sequence of runs, as varints of their differences from the previous one.
+ * <p>A block is varints: its number of transactions, and then each run as its difference from the previous one.
  *
  * @param stride positive, and 1 if {@code count} is 1
  */
 record AbortedRun(AbortedTransaction first, long stride, long count) {
   static final AbortedRun BLOCK_START = new AbortedRun(new AbortedTransaction(0, 0, 0, 0));
+
+  /** A block ends at this size, because each lookup and each change decodes one. */
+  private static final int FULL_BLOCK_BYTES = 256;
 
   AbortedRun(AbortedTransaction transaction) {
     this(transaction, 1, 1);
@@ -26,18 +30,48 @@ record AbortedRun(AbortedTransaction first, long stride, long count) {
   static List<AbortedRun> decodeBlock(byte[] block) {
     List<AbortedRun> runs = new ArrayList<>();
     AbortedRun run = BLOCK_START;
-    for (ByteBuf input = Unpooled.wrappedBuffer(block); input.isReadable(); ) {
+    for (ByteBuf input = openRuns(block); input.isReadable(); ) {
       run = run.decodeSuccessor(input);
       runs.add(run);
     }
     return runs;
   }
 
-  static long decodeFirstMarkerOffset(byte[] block) {
+  /** Returns the input for {@link #decodeSuccessor} of {@link #BLOCK_START}. */
+  static ByteBuf openRuns(byte[] block) {
+    ByteBuf input = Unpooled.wrappedBuffer(block);
+    Varints.readLong(input);
+    return input;
+  }
+
+  static long decodeTransactionCount(byte[] block) {
     return Varints.readLong(Unpooled.wrappedBuffer(block));
   }
 
-  void encodeSuccessor(AbortedRun run, ByteBuf output) {
+  static long decodeFirstMarkerOffset(byte[] block) {
+    return Varints.readLong(openRuns(block));
+  }
+
+  static List<byte[]> encodeBlocks(List<AbortedRun> runs) {
+    List<byte[]> blocks = new ArrayList<>();
+    for (var remaining = runs.iterator(); remaining.hasNext(); ) {
+      ByteBuf body = Unpooled.wrappedBuffer(new byte[2 * FULL_BLOCK_BYTES]).clear();
+      AbortedRun previous = BLOCK_START;
+      long transactionCount = 0;
+      while (remaining.hasNext() && body.writerIndex() < FULL_BLOCK_BYTES) {
+        AbortedRun run = remaining.next();
+        previous.encodeSuccessor(run, body);
+        transactionCount += run.count;
+        previous = run;
+      }
+      ByteBuf block = Unpooled.wrappedBuffer(new byte[body.capacity()]).clear();
+      Varints.writeLong(block, transactionCount);
+      blocks.add(ByteBufUtil.getBytes(block.writeBytes(body)));
+    }
+    return blocks;
+  }
+
+  private void encodeSuccessor(AbortedRun run, ByteBuf output) {
     long markerOffset = run.first.markerOffset();
     Varints.writeLong(output, markerOffset - getLastMarkerOffset());
     Varints.writeLong(output, run.first.producerId() - first.producerId());

@@ -1,7 +1,6 @@
 package io.quorumlog.storage.state;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.quorumlog.storage.AbortedTransaction;
 import java.util.ArrayList;
@@ -15,9 +14,6 @@ import java.util.NoSuchElementException;
  * immutable blocks of {@link AbortedRun}s, which copies share.
  */
 final class AbortedTransactions {
-  /** A block ends at this size, because each lookup and each change decodes one. */
-  private static final int FULL_BLOCK_BYTES = 256;
-
   /** An array's header and average padding, and the reference in a list with spare capacity. */
   private static final int BLOCK_OVERHEAD_BYTES = 26;
 
@@ -60,7 +56,7 @@ final class AbortedTransactions {
         runs.set(runs.size() - 1, extended);
       }
     }
-    replaceBlocks(Math.max(0, blocks.size() - 1), blocks.size(), encodeBlocks(runs));
+    replaceBlocks(Math.max(0, blocks.size() - 1), blocks.size(), AbortedRun.encodeBlocks(runs));
   }
 
   /** Returns those that overlap the offsets from {@code fromOffset} to {@code toOffset}. */
@@ -97,7 +93,7 @@ final class AbortedTransactions {
         runs.add(run.sliceRun(removedCount, run.count()));
       }
     }
-    replaceBlocks(0, index + 1, encodeBlocks(runs));
+    replaceBlocks(0, index + 1, AbortedRun.encodeBlocks(runs));
     blocks.trimToSize();
   }
 
@@ -114,7 +110,7 @@ final class AbortedTransactions {
         runs.add(run.sliceRun(0, keptCount));
       }
     }
-    replaceBlocks(index, blocks.size(), encodeBlocks(runs));
+    replaceBlocks(index, blocks.size(), AbortedRun.encodeBlocks(runs));
     blocks.trimToSize();
   }
 
@@ -146,26 +142,7 @@ final class AbortedTransactions {
 
   private void addToTotals(byte[] block, int sign) {
     heapBytes += (long) sign * (BLOCK_OVERHEAD_BYTES + block.length);
-    for (AbortedRun run : AbortedRun.decodeBlock(block)) {
-      count += sign * run.count();
-    }
-  }
-
-  private static List<byte[]> encodeBlocks(List<AbortedRun> runs) {
-    List<byte[]> result = new ArrayList<>();
-    ByteBuf output = Unpooled.buffer(2 * FULL_BLOCK_BYTES);
-    AbortedRun previous = AbortedRun.BLOCK_START;
-    for (int index = 0; index < runs.size(); index++) {
-      previous.encodeSuccessor(runs.get(index), output);
-      previous = runs.get(index);
-      if (output.writerIndex() >= FULL_BLOCK_BYTES || index == runs.size() - 1) {
-        result.add(ByteBufUtil.getBytes(output));
-        output.clear();
-        previous = AbortedRun.BLOCK_START;
-      }
-    }
-    output.release();
-    return result;
+    count += sign * AbortedRun.decodeTransactionCount(block);
   }
 
   private final class Cursor implements Iterator<AbortedTransaction> {
@@ -202,7 +179,7 @@ final class AbortedTransactions {
 
     private void decodeNextRun() {
       if (!input.isReadable()) {
-        input = Unpooled.wrappedBuffer(blocks.get(nextBlockIndex++));
+        input = AbortedRun.openRuns(blocks.get(nextBlockIndex++));
         run = AbortedRun.BLOCK_START;
       }
       run = run.decodeSuccessor(input);
