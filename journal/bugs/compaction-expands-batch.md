@@ -8,11 +8,13 @@
 
 **Fix.** `RecordEncoder` stops at an eighth of the heap, or the original size if that is more. It then tries again with the longest window that the broker accepts, or the largest LZ4 blocks.
 
-Still open: if that fails too, as for a window that only a broker with more memory accepts, the log is compacted only up to that batch until the heap is larger. Copying the batch unchanged was
+A window that only a broker with more memory accepts still stopped the log's compaction, as a model-run review found. A third attempt now uses the batch's own window. That would double the native memory that decoding takes,
+on the broker that has too little, so the records first go to a `ScratchFile`, and the decoder is closed before the encoder starts.
+
+If that fails too, or the records exceed half of the disk space above the reserve, the log is compacted only up to that batch until either is larger. Copying the batch unchanged was
 rejected: later compactions would no longer know that its records are superseded, and would remove their tombstones.
 Splitting it was considered and not built: without the long window the parts are together as large as the batch that was refused, and repairs and retries rely on replicas having equal batch boundaries.
-Encoding with the batch's own window would double the native memory that decoding it takes, on the broker that has too little.
 
-**Cost.** Such a batch is encoded twice. `storage` now compiles against zstd-jni, which was already on the class path.
+**Cost.** Such a batch is encoded up to three times, and then written to disk once uncompressed. `storage` now compiles against zstd-jni, which was already on the class path.
 
-**Test.** `CompactionExpansionTest`, whose last case is expected to fail.
+**Test.** `CompactionExpansionTest`.

@@ -2,6 +2,7 @@ package io.quorumlog.broker.produce;
 
 import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.BatchHeader;
+import io.quorumlog.storage.ZstdFraming;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.record.internal.CompressionType;
 

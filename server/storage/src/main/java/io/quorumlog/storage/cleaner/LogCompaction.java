@@ -366,14 +366,14 @@ final class LogCompaction {
         new BatchRecords(batch)
             .filterRecords(
                 entry -> !isAborted && retainRecord(entry, keys),
-                new RecordEncoder(context.runtime().getMemoryBudget()));
+                new RecordEncoder(context));
     if (filtered == null) {
       // Skipping the batch would let its superseded records outlive their tombstones.
       isBlocked = true;
       removedTombstoneOffset = previousRemovedOffset;
       context.runtime().countEvent("storage.compaction_blocked");
       LOG.error(
-          "Partition {} is not compacted from baseOffset={} on, because that batch would grow beyond an eighth of the heap: give the broker more memory",
+          "Partition {} is not compacted from baseOffset={} on, because that batch would grow beyond an eighth of the heap: give the broker more memory or disk space",
           partitionId,
           batch.getLong(BatchHeader.BASE_OFFSET));
       return;

@@ -3,14 +3,16 @@ package io.quorumlog.storage.cleaner;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.quorumlog.runtime.MemoryBudget;
 import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.RecordReader;
+import io.quorumlog.storage.ZstdFraming;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.compress.Lz4BlockOutputStream;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -23,12 +25,11 @@ import org.jspecify.annotations.Nullable;
  * The producer may have used a longer window than the default one, without which the records do not
  * compress at all.
  */
-record RecordEncoder(MemoryBudget budget) {
+record RecordEncoder(CleanerContext context) {
   private static final int OUTPUT_HEAP_DIVISOR = 8;
 
   // The Zstandard windows that a broker accepts from producers.
   private static final int WINDOW_HEAP_DIVISOR = 32;
-  private static final int MIN_WINDOW_BYTES = 8 << 20;
   private static final int MAX_WINDOW_BYTES = 128 << 20;
 
   /** Stands for 4 MiB in the LZ4 frame format. */
@@ -40,31 +41,105 @@ record RecordEncoder(MemoryBudget budget) {
    */
   @Nullable ByteBuf encodeRecords(ByteBuf batch, BitSet retainedIndexes) throws IOException {
     ByteBuf output = copyRecords(batch, retainedIndexes, false);
-    return output != null ? output : copyRecords(batch, retainedIndexes, true);
+    if (output == null) {
+      output = copyRecords(batch, retainedIndexes, true);
+    }
+    return output != null ? output : encodeWithOwnWindow(batch, retainedIndexes);
   }
 
   private @Nullable ByteBuf copyRecords(
       ByteBuf batch, BitSet retainedIndexes, boolean minimizesSize) throws IOException {
-    long maxBytes = Math.max(batch.writerIndex(), budget.heapBytes() / OUTPUT_HEAP_DIVISOR);
-    ByteBufferOutputStream bytes = new ByteBufferOutputStream(batch.writerIndex());
-    bytes.write(batch.nioBuffer(0, BatchHeader.SIZE_BYTES));
+    long maxBytes = computeMaxBytes(batch);
+    ByteBufferOutputStream bytes = startOutput(batch);
     Compression compression = RecordReader.getCompression(batch);
-    try (var records = new RecordReader(batch);
-        var output =
-            new DataOutputStream(
-                new LimitedCompressor(
-                    minimizesSize
-                        ? openStrongestCompressor(compression, bytes)
-                        : compression.wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2),
-                    bytes,
-                    maxBytes))) {
-      while (bytes.position() <= maxBytes && records.readNextRecord()) {
+    try (var output =
+        new LimitedCompressor(
+            minimizesSize
+                ? openStrongestCompressor(compression, bytes)
+                : compression.wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2),
+            bytes,
+            maxBytes)) {
+      writeRecords(batch, retainedIndexes, output, () -> bytes.position() > maxBytes);
+    }
+    return finishOutput(bytes, maxBytes);
+  }
+
+  /**
+   * Encodes a batch whose Zstandard window only a broker with more memory accepts. The records pass
+   * through a file, so that the decoder has released its window before the encoder fills another.
+   */
+  private @Nullable ByteBuf encodeWithOwnWindow(ByteBuf batch, BitSet retainedIndexes)
+      throws IOException {
+    if (RecordReader.getCompression(batch).type() != CompressionType.ZSTD) {
+      return null;
+    }
+    ByteBuffer frames =
+        batch.nioBuffer(BatchHeader.SIZE_BYTES, batch.writerIndex() - BatchHeader.SIZE_BYTES);
+    int windowBytes = getAcceptedWindowBytes();
+    while (windowBytes < MAX_WINDOW_BYTES && !ZstdFraming.fitsWindow(frames, windowBytes)) {
+      windowBytes *= 2;
+    }
+    if (windowBytes == getAcceptedWindowBytes()) {
+      return null;
+    }
+    try (var file = new ScratchFile(context)) {
+      writeRecords(batch, retainedIndexes, file, file::isTruncated);
+      if (file.isTruncated()) {
+        return null;
+      }
+      long maxBytes = computeMaxBytes(batch);
+      ByteBufferOutputStream bytes = startOutput(batch);
+      try (var output =
+          new LimitedCompressor(openZstdCompressor(bytes, windowBytes), bytes, maxBytes)) {
+        file.copyTo(output);
+      }
+      return finishOutput(bytes, maxBytes);
+    }
+  }
+
+  private static void writeRecords(
+      ByteBuf batch, BitSet retainedIndexes, OutputStream output, BooleanSupplier isFull)
+      throws IOException {
+    var recordOutput = new DataOutputStream(output);
+    try (var records = new RecordReader(batch)) {
+      while (!isFull.getAsBoolean() && records.readNextRecord()) {
         if (retainedIndexes.get(records.getRecordIndex())) {
-          records.copyRecord(output);
+          records.copyRecord(recordOutput);
         }
       }
     }
+  }
+
+  private static ByteBufferOutputStream startOutput(ByteBuf batch) {
+    ByteBufferOutputStream bytes = new ByteBufferOutputStream(batch.writerIndex());
+    bytes.write(batch.nioBuffer(0, BatchHeader.SIZE_BYTES));
+    return bytes;
+  }
+
+  private static @Nullable ByteBuf finishOutput(ByteBufferOutputStream bytes, long maxBytes) {
     return bytes.position() > maxBytes ? null : Unpooled.wrappedBuffer(bytes.buffer().flip());
+  }
+
+  private long computeMaxBytes(ByteBuf batch) {
+    return Math.max(batch.writerIndex(), getHeapBytes() / OUTPUT_HEAP_DIVISOR);
+  }
+
+  private int getAcceptedWindowBytes() {
+    return Integer.highestOneBit(
+        Math.clamp(
+            getHeapBytes() / WINDOW_HEAP_DIVISOR,
+            ZstdFraming.STANDARD_WINDOW_BYTES,
+            MAX_WINDOW_BYTES));
+  }
+
+  private long getHeapBytes() {
+    return context.runtime().getMemoryBudget().heapBytes();
+  }
+
+  private static OutputStream openZstdCompressor(ByteBufferOutputStream bytes, int windowBytes)
+      throws IOException {
+    return new BufferedOutputStream(
+        new ZstdOutputStreamNoFinalizer(bytes).setLong(Integer.numberOfTrailingZeros(windowBytes)));
   }
 
   private OutputStream openStrongestCompressor(
@@ -80,14 +155,7 @@ record RecordEncoder(MemoryBudget budget) {
       case LZ4 ->
           new Lz4BlockOutputStream(
               bytes, LARGEST_LZ4_BLOCK_SIZE_ID, codec.maxLevel(), false, false);
-      case ZSTD -> {
-        int windowBytes =
-            Math.clamp(
-                budget.heapBytes() / WINDOW_HEAP_DIVISOR, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-        yield new BufferedOutputStream(
-            new ZstdOutputStreamNoFinalizer(bytes)
-                .setLong(Integer.numberOfTrailingZeros(Integer.highestOneBit(windowBytes))));
-      }
+      case ZSTD -> openZstdCompressor(bytes, getAcceptedWindowBytes());
     };
   }
 

@@ -25,7 +25,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches whose records compress only with other codec parameters than the default ones. */
 class CompactionExpansionTest {
@@ -78,6 +77,8 @@ class CompactionExpansionTest {
 
   @Test
   void keepsBatchThatNoEncodingFitsUntilTheHeapIsLarger() {
+    // The 36 MB of retained records do not fit the disk either.
+    harness.disk.setCapacityBytes(harness.settings.get(StorageSettings.MIN_FREE_BYTES) + (64L << 20));
     SimpleRecord[] records = compactBatchWithWindowAboveLimit();
     assertLogHoldsRecordsFrom(0, records);
 
@@ -87,9 +88,9 @@ class CompactionExpansionTest {
   }
 
   @Test
-  @ExpectedToFail("a window of that size does not fit this heap")
   void compactsBatchThatABrokerWithMoreMemoryAccepted() {
     assertLogHoldsRecordsFrom(1, compactBatchWithWindowAboveLimit());
+    assertThat(harness.sumFileBytes("segment")).isLessThan(HEAP_BYTES / 8);
   }
 
   private SimpleRecord[] compactBatchWithWindowAboveLimit() {

@@ -1,4 +1,4 @@
-package io.quorumlog.broker.produce;
+package io.quorumlog.storage;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -8,11 +8,11 @@ import java.nio.ByteBuffer;
  * Reads the frame headers of Zstandard data (RFC 8878). A decoder keeps as much of its output in
  * native memory as a frame's window declares.
  */
-final class ZstdFraming {
+public final class ZstdFraming {
   /**
    * The window that the RFC recommends every decoder to support. Levels up to 19 stay within it.
    */
-  static final int STANDARD_WINDOW_BYTES = 8 << 20;
+  public static final int STANDARD_WINDOW_BYTES = 8 << 20;
 
   private static final int FRAME_MAGIC = 0xFD2FB528;
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184D2A50;
@@ -25,7 +25,7 @@ final class ZstdFraming {
   /**
    * Returns whether no frame needs a window above {@code maxWindowBytes}. Invalid data gives false.
    */
-  static boolean fitsWindow(ByteBuffer data, long maxWindowBytes) {
+  public static boolean fitsWindow(ByteBuffer data, long maxWindowBytes) {
     ByteBuf input = Unpooled.wrappedBuffer(data);
     try {
       while (input.isReadable()) {
