@@ -61,7 +61,11 @@ final class HeartbeatTable {
   private final Supplier<ClusterImage> imageSupplier;
   private final Map<UUID, Entry> entries = new LinkedHashMap<>();
 
-  HeartbeatTable(PauseAwareClock clock, LivenessTimeouts timeouts, NodeHeaps heaps, Supplier<ClusterImage> imageSupplier) {
+  HeartbeatTable(
+      PauseAwareClock clock,
+      LivenessTimeouts timeouts,
+      NodeHeaps heaps,
+      Supplier<ClusterImage> imageSupplier) {
     this.imageSupplier = imageSupplier;
     this.heaps = heaps;
     this.clock = clock;

@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The heap limit that each node has last reported to this controller process, a broker only while registered. The heartbeat loop
- * records them, and any thread may read them.
+ * The heap limit that each node has last reported to this controller process, a broker only while
+ * registered. The heartbeat loop records them, and any thread may read them.
  */
 public final class NodeHeaps {
   private final int ownNodeId;

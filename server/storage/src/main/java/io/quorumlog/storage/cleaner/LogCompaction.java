@@ -365,8 +365,7 @@ final class LogCompaction {
     ByteBuf filtered =
         new BatchRecords(batch)
             .filterRecords(
-                entry -> !isAborted && retainRecord(entry, keys),
-                new RecordEncoder(context));
+                entry -> !isAborted && retainRecord(entry, keys), new RecordEncoder(context));
     if (filtered == null) {
       // Skipping the batch would let its superseded records outlive their tombstones.
       isBlocked = true;

@@ -427,7 +427,8 @@ final class CheckpointWriter {
    * Returns a view that converts each log as it is encoded. Copies of all logs would survive the
    * collections during the encoding, and lengthen their pauses.
    */
-  private static List<LogState.Stored> viewStoredLogs(SortedMap<PartitionId, LogState> logs, int featureLevel) {
+  private static List<LogState.Stored> viewStoredLogs(
+      SortedMap<PartitionId, LogState> logs, int featureLevel) {
     List<Map.Entry<PartitionId, LogState>> entries = List.copyOf(logs.entrySet());
     return new AbstractList<>() {
       @Override

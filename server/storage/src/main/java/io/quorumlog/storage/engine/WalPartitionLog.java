@@ -764,7 +764,10 @@ final class WalPartitionLog implements PartitionLog {
       state.removeObsoleteTransactions();
       state.removeExcessMarkers(store.getFeatureLevel());
       long openBytes = state.transactions == null ? 0 : state.transactions.getOpenBytes();
-      long abortedBytes = state.transactions == null ? 0 : state.transactions.getAbortedBytes(store.getFeatureLevel());
+      long abortedBytes =
+          state.transactions == null
+              ? 0
+              : state.transactions.getAbortedBytes(store.getFeatureLevel());
       store
           .getTransactionMemory()
           .addBytes(openBytes - openTransactionBytes, abortedBytes - abortedTransactionBytes);

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Consecutive aborted transactions of one producer, each of which equals its predecessor shifted by
  * {@code stride} offsets. The attempts of a transaction that keeps failing are often one run.
  *
- * <p>A block is varints: its number of transactions, and then each run as its difference from the previous one.
+ * <p>A block is varints: its number of transactions, and then each run as its difference from the
+ * previous one.
  *
  * @param stride positive, and 1 if {@code count} is 1
  */

@@ -168,10 +168,10 @@ public final class TransactionTable {
       AbortedTransaction lost = suffix.next();
       // A snapshot's other transactions may be too many for the map.
       if (lost.firstOffset() < endOffset) {
-      restoredByOffset.put(
-          lost.firstOffset(),
-          new OpenTransaction(
-              lost.producerId(), (short) 0, lost.firstOffset(), 0, null, /* isAborted= */ true));
+        restoredByOffset.put(
+            lost.firstOffset(),
+            new OpenTransaction(
+                lost.producerId(), (short) 0, lost.firstOffset(), 0, null, /* isAborted= */ true));
       }
     }
     aborted.removeFrom(endOffset);
@@ -231,12 +231,13 @@ public final class TransactionTable {
     ended.add(new Ended(open, offset));
     endedFirstOffset = Math.min(endedFirstOffset, open.firstOffset());
     if (!marker.isCommit()) {
-      aborted.addTransactions(List.of(
-          new AbortedTransaction(
-              open.producerId(),
-              open.firstOffset(),
-              offset,
-              Math.min(offset + 1, findOpenOffset()))));
+      aborted.addTransactions(
+          List.of(
+              new AbortedTransaction(
+                  open.producerId(),
+                  open.firstOffset(),
+                  offset,
+                  Math.min(offset + 1, findOpenOffset()))));
     }
   }
 

@@ -78,7 +78,8 @@ class CompactionExpansionTest {
   @Test
   void keepsBatchThatNoEncodingFitsUntilTheHeapIsLarger() {
     // The 36 MB of retained records do not fit the disk either.
-    harness.disk.setCapacityBytes(harness.settings.get(StorageSettings.MIN_FREE_BYTES) + (64L << 20));
+    harness.disk.setCapacityBytes(
+        harness.settings.get(StorageSettings.MIN_FREE_BYTES) + (64L << 20));
     SimpleRecord[] records = compactBatchWithWindowAboveLimit();
     assertLogHoldsRecordsFrom(0, records);
 
