@@ -151,3 +151,8 @@ These tests had never run without their fixes. Each fails at 1126c1ea2 with only
 | 551579998 | `ProcessThreadsTest.ignoresThreadThatWritesCoreFile` | The dying thread counts as runnable |
 
 `FullControllerDiskTest` passes on seeds 1 to 100. Without b1e88e02 it fails on 18, 24 and 37 of the first 40, but not on its own seed, so it now runs those too. The failure of `CatchUpTest` at seed 11 was [a bug of the warm-up](bugs/busy-partitions-joined-later.md).
+
+Of 300 new seeds at 1126c1ea2, `bin/simulate --seed 52027` failed. A broker registered on a full disk and ended before it had [deleted its outdated history](bugs/lost-history-counted-as-copy.md). It counted as rolled back, and another replica really was, so partitions waited for `recover`.
+That is open: `RecoveryProgressTest.electsIntactDisksThatWereFullAndLostPowerJustAfterTheirRegistration`. Excusing the missing entry would also excuse a returned disk with its copy's fingerprint. Reserving space for the file would avoid both, and was not tried.
+
+The aiokafka driver's [commit before its close](bugs/aiokafka-close-hangs-after-coordinator-move.md) leaves `PlannedChangesTest` as strict. No assertion or timeout changed, and a failure of that commit fails the driver. Only the client's own last commit is no longer needed.

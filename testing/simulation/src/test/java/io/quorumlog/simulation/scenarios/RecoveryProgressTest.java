@@ -9,6 +9,7 @@ import io.quorumlog.simulated.SimulatedMachine;
 import io.quorumlog.simulation.client.AdminRequests;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partitions that must get a leader without an operator, and without a broker that stays down. */
 class RecoveryProgressTest {
@@ -203,6 +205,33 @@ class RecoveryProgressTest {
     scenario.assertStaysLeaderless();
     scenario.startBrokers(1);
     assertThat(scenario.waitForLeader()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the outdated history is deleted only after the registration, and lacks its process",
+      withExceptions = AssertionError.class)
+  void electsIntactDisksThatWereFullAndLostPowerJustAfterTheirRegistration() {
+    scenario.produceValues("last");
+    recovery.losePower(1, 2, 3);
+    for (int brokerId : List.of(1, 2, 3)) {
+      long previousEpoch = getBrokerEpoch(brokerId);
+      scenario.getDisk(brokerId).setFull(true);
+      scenario.startBrokers(brokerId);
+      scenario.cluster.waitUntil(
+          "the registration is committed", () -> getBrokerEpoch(brokerId) != previousEpoch);
+      recovery.losePower(brokerId);
+      scenario.getDisk(brokerId).setFull(false);
+    }
+
+    scenario.startStoppedNodes();
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getState().leaderId()).isIn(1, 2, 3);
+  }
+
+  private long getBrokerEpoch(int brokerId) {
+    return Objects.requireNonNull(scenario.cluster.getImage().getBroker(brokerId)).brokerEpoch();
   }
 
   /** The ISR has two members, and commits nothing, when broker 3 registers again. */
