@@ -43,3 +43,46 @@ consumers' cost was not measured separately.
   waits for full ISRs and preferred leaders first, and reports how busy the machine was.
 - With the default `request.timeout.ms`, the stall of a paused broker equals the pause (2,050 ms for 2 s). With 500 ms
   it was 540 ms.
+
+## Details of the method in 0.9.0
+
+**The generator's heap.** On a virtual machine, page faults add hundreds of milliseconds to stock clients' latency, unless you set
+`-XX:+UseG1GC -Xms4g -Xmx4g -Xmn1g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages`. Keep both sizes equal: a growing heap is
+touched within a pause, which can last over a second.
+
+**Expired records.** With `topicConfig.retention.bytes`, a group may lag until its records are deleted. They count as `expired`, and fail the run if
+they lie above the log's start offset, if the producers' sequences skip more records than the offsets do, or if fewer records remain than that setting keeps. The last bound assumes one record per batch, so a retention that deletes small records
+somewhat too early is reported only as `OVERLOADED`.
+
+**The record check.** A value carries a checksum and its producer's sequence number in the partition. One counter per producer,
+partition and group shows any gap or duplicate, so memory does not grow with the run.
+
+**The probe of `writable`.** It offers one record without a value to every surviving replica, on open connections, every 4 ms or 2.5% of the time so far. After 100 ms, and then at intervals that double up to 1 s, a new client also tries the remaining partitions.
+
+**The lean driver.** The lean driver speaks the protocol on Netty: idempotent producers that follow leader hints,
+and classic groups that join, fetch with sessions and commit. It keeps one batch per partition in flight, where a stock
+producer keeps five, so it sends fewer and larger batches to a busy partition, of up to five times `batchBytes`.
+
+**Simulated brokers.** `--simulated-brokers` run a real broker's controller session over real connections, in three racks, and share one image. They report peers and load, vote as witnesses, and propose
+shrinks, releases, confirmations and expansions. They hold no data, and a restarted one catches up within 3 s.
+
+**The presets' shards.** `eighth` with 4 [shards](../docs/development/benchmark.md#several-machines) has the records per connection of `full` with 32 and of `large` with 80. `eighth-mixed` takes 3 shards and three steps, as in
+`--rate 250000,250000,250000`.
+
+**Timing on several machines.** Probes start 20 ms after the fault, and `fullIsr` polls every 200 ms.
+
+**The phase of a scheduled fault.** A signal comes 0 to 99 ms after its second, so that faults meet all phases of the heartbeats.
+
+**The result file.** `result.json` has every fault, the violations' counts by kind, and the partition of the slowest stock write of each 100 ms. Elections, and Kafka's fencings, are polled every 100 ms.
+
+**`bench bulk`.** Each of the `producers` keeps one request of up to 1 MiB in flight to every broker, with prebuilt batches and without idempotence.
+Groups check each batch's offsets and checksum.
+
+**`bench stress`.** A task with little CPU time waited for a core or for the garbage collector.
+
+**`bench apis`.** `other client max` is the highest latency of the ApiVersions requests that
+are sent to all brokers meanwhile, so it shows for how long a call occupies a broker.
+
+**`bin/bench-noisy`.** It pauses a random node for 200 ms every 700 ms, and adds
+a busy loop per CPU, 50 ms to every sync (through a preloaded library) and 1% packet
+loss (through nftables, in a private network namespace). The line `whole run` must report no election, fencing or changed leader epoch. It appears at the end, and the start alone can take two minutes.

@@ -20,3 +20,9 @@ None of the alternatives was built.
 - **One fault at a time, with full recovery between.** That makes "a controller fault moves no leader" checkable. The price is that
   faults never overlap: the first full run (28 kinds, 285,063 acknowledged records) found nothing, while the independent check, which
   overlaps faults, found duplicates.
+
+## The checks in 0.9.0
+
+**Direct clients** ignore metadata: they write to every
+partition on every broker, with `acks=1` and `acks=all`, and ask every broker for records, end offsets, committed offsets
+and metadata. A deposed or cut-off leader is therefore always being asked.

@@ -103,3 +103,7 @@ The cost of the accounting per request has not been measured.
 The simulated targets also fail if one event allocates more than 48 MiB or if events never end. Half of the file changes
 recompute the checksums. Such a file, like a changed frame that its handler accepts, is a false statement that a node
 cannot always detect. The node may then stop with an error that names the cause, but may not fail in any other way.
+
+## The checks in 0.9.0
+
+**The cost of requests.** `RequestCostTest` sends each array of each served API at two sizes, with repeated, consecutive, colliding and the longest keys: allowed, denied and without controllers. It fails if the cluster's allocation or CPU time grows faster than the request.

@@ -89,3 +89,7 @@ All nodes of 42a484a9 had completed their JIT warm-up. The balancer moves partit
 
 The crash's gain is small, and its ranges touch. Two results are not diagnosed. The probe needed a second twice although no producer waited that long; it retries a partition whose replicas have moved once per second, which may be why.
 And the consumers' median stall is worse than before.
+
+## Further measurements
+
+**The end-to-end p99** of the alternating dedicated runs was 55 (65) for 42a484a9, and 72 (98) for fe1d4cc6, the release of feature level 5, as the median and the worst of five. A broker now spends spare CPU time on latency, which is why it handles fewer records per CPU-second.

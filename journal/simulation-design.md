@@ -143,3 +143,23 @@ connections that carried its heartbeats, which a real one cannot.
 the JIT's warm-up, on a machine at a load average of 50-100. A seed has about 100,000 events, and the profile is flat: the product's
 codecs take 19%, the per-event checkers 10%, and the hashes of the metadata images 6%. Checkers now run only for the node whose code ran in an event, so their
 cost no longer grows with the cluster. Anything further would have to drop work from the runs.
+
+## The checks in 0.9.0
+
+**Faults and availability.** The faults include rejected connections, the loss of a host or a rack, and wall clocks that are wrong by days. In one seed of twelve
+(`--profile persistent`) they do not end: within 8 s, every partition must accept writes if two of its three replicas reach each other and a
+working quorum (`AvailabilityRule`). So must one in which an ISR or ELR member reaches a replica that was added meanwhile. The same seeds then require that a silent broker is
+fenced within 650 ms while others are late (`FencingTimeCheck`), and a change within 1 s of a cut between the active controller and the brokers (`ControllerCutCheck`).
+
+**Recovery.** The `recovery` profile damages any disks, also in several ways at once, and lets an operator unregister brokers and elect leaders between writes and deletions. A record that
+one of its ISR members has kept must be on every replica in the end. Only after an operator's election may it be in `diverged/` instead (`RecoveryLedger`).
+
+**Removals.** Half of the seeds have a topic with retention or compaction, whose settings may change during the faults. Every record that it loses must have been removable under a setting that was in
+force while the record existed (`CleanupHistory`). Some of them also delete a topic and create it again under the same name.
+No name may be reused, and no unclean election may commit, while an earlier leader has all the followers that it needs (`HandoverCheck`).
+
+**Buffers and the object store.** Each broker's reference-counted buffers must stay within their budgets after every event, and be released at the end (`BufferCheck`). Some seeds add batches of mixed sizes, and a client that abandons pipelined fetches. `BufferLeakTest` checks real brokers.
+A quarter of the seeds offload their topics to an object store that fails, hangs and corrupts. Intact objects must have every remote record of each ISR member (`TierInvariants`).
+After each eviction, every object that a later leader could select must have the batches and aborted transactions that the local log had (`EvictionInvariant`).
+
+**Transactions.** Half of the seeds run exactly-once pipelines in both protocol versions, with zombies, abandoned transactions and `read_committed` consumers. `TransactionLedger` checks them, here and in the fault tester.

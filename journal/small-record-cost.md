@@ -120,3 +120,7 @@ Only a tick would share them, and it would add its interval to every write of a 
 The loop takes 27 µs on a quiet machine, against a floor of 11. Apart from three system calls, no method has over 1.4% of the samples. The largest are first accesses: to a log's tail index, a producer's history, and the maps of replicas, sessions and load counters.
 By a count in the code, a record passes about 30 objects of its partition on the leader and 15 on each follower, and a partition with 10 records/s has none of them in a cache. Only a flat layout of that state, or prefetching across a frame's entries, would change it. Neither was built.
 At full size the loops' time [hardly follows the rate](time-at-full-size.md), so the messages of each tick cost more there than the records.
+
+## Further measurements
+
+**Six brokers of `eighth`** on two cores and tmpfs took 41 (43) µs of CPU time per record, against 44 (46) with 0.7.0, as the median and the worst of three clusters.

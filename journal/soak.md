@@ -58,3 +58,12 @@ balance, and reset it to zero about once per checkpoint. It never reached the si
   the periods of a few minutes in which a broker's producer histories doubled.
 
 Memory outside the heap is seen only as resident size. TLS and SASL were not part of the runs.
+
+## The checks in 0.9.0
+
+**The load.** Topics, producers and groups
+are created, used once and abandoned. Every 17 s a partition moves and a node is restarted: gracefully, by SIGKILL or on an empty disk. Two
+brokers and a controller are never restarted. Idle groups and producers expire after two minutes instead of days, and scrubs and metadata snapshots are more frequent than by default.
+
+**The tolerances.** The tolerances are 10% (at least 4 MiB) for disk bytes and 10% (at least 4) for files. On the nodes that are never restarted, they are also 3% for the
+live heap, 10% for resident memory, 8 descriptors and 2 threads.
