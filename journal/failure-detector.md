@@ -107,3 +107,19 @@ shortened; they were not separated. On separate machines under load, before ef50
 After ef50e2a9, two more alternating runs at a load average of 55-106 gave a median of 51 ms (27-119) for 0d59a36, 68 (46-127) for this detector, and 64 (53-85)
 for it without the client connections. So those connections explain little. A controller's first decision came 14 to 51 ms after the last peer had lost its link,
 and later ones within 12 ms.
+
+## Details of the rules in 0.9.0
+
+**Fencing and slow brokers.**
+
+- A standby gets every tenth heartbeat, and requests one as soon as the active controller misses one. Time during which a controller was itself paused does not count as silence.
+- A controller failover counts as a heartbeat delay of 300 ms for every broker that is alive after it, because it costs each broker CPU time, and the new active controller has seen few heartbeats.
+  That does not delay the fencing of a broker that crashed or fell silent together with the controller.
+- Each broker of a host, by the host name of the internal listeners, gets at least the timeout that a quarter of them need, up to 900 ms. With 16 or more that limit is 3 s, and a delay of the main event loop or of a sync counts there like one of a heartbeat.
+- Brokers that fail together share one decision, whose entries do not wait for each other's commits. One decision is in flight at a time, and the next follows after at least 12 ms.
+  Once a silent broker is fenced, other silent ones in its rack are too, up to 100 ms early.
+- A broker that is suspected but not yet fenced becomes a leader only if the partition has no other candidate. A slow broker's leaderships go to brokers that have not recently been late, if there is a choice.
+- A host with more than a third of the brokers is not one machine for the budget of slow machines: each of its brokers is.
+- The latency that a broker reports is its shortest round trip to a controller plus its WAL sync time, or else the pauses of its process, as the third lowest of ten samples in a second.
+  From the sync time it deducts four times the typical lateness of its event loop. While its nearest controller is down, it deducts the additional distance to the next one.
+  A peer with sparse writes counts with the shortest of its latest syncs.

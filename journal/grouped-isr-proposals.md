@@ -67,3 +67,12 @@ A profile of a leader there had about 8 µs of reviews and proposals per leaders
 - Leaders still propose shrinks when a fencing takes longer than 350 ms: 660,000 in those starved runs, and 2,800 on 400 real brokers.
 - The return takes 23 entries rather than a few, because groups had only about seven partitions there. ISR proposals were a third of the decision thread's profile, which was otherwise flat.
 - Confirmations still change every partition once more, on every broker.
+
+## Details of the rules in 0.9.0
+
+**Confirmations.** When more than eight brokers are fenced together, a leader that would record the WAL positions of the remaining ISR first waits 10 ms for each further one, and at most 2 s.
+
+**Proposals.** The controller commits a leader's proposal at once if it removes a member, or if its partition has an ELR or is below its min ISR. From feature level 9, any other waits 0.5 ms for each registered broker, and at most 250 ms,
+  so that many share one metadata entry.
+
+**Echoes.** If dozens of brokers fail, the controller waits up to 200 ms for the echoes of their peers. After the first 25 ms, each of those brokers waits only for its own peers, silent ones included.

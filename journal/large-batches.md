@@ -151,3 +151,12 @@ Kafka gave 19 MB/s on A and 43 on D, at 100 to 180 CPU-s/GB. That was not diagno
 
 Beside `quarter`, one stock producer got 38 MB/s into one partition on B, and 14 on D. Five batches of 16 KB are in flight, so the target of 50 needs a round trip of 1.6 ms instead of 2.1.
 A write waits for the follower's running sync and then for its own. Overlapping them would break the rule on which recovery depends, that a frame is synced before the next is written, and was not tried.
+
+## Details of the rules in 0.9.0
+
+**When the WAL is bypassed.** If a group commit has `log.wal.bypass.bytes` of one partition, in batches of at least an eighth of that, and four times as much of one class,
+they are appended to that class's **open segment**, whose number is at least 2^30.
+
+**Closing an open segment.** A checkpoint closes the open segments, and waits up to 250 ms for their batches to be committed. It then appends the class's other batches and the index, in which each referenced batch is a block.
+A partition's blocks are therefore not adjacent. If under three quarters of a file's batches are committed and of one class, or during recovery, the checkpoint copies them instead.
+Under heavy load an obsolete file of this kind waits 30 s to be renamed and overwritten.

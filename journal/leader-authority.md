@@ -80,3 +80,7 @@ at a time and was copied at each step. One call that sizes it first removed that
 The wrong guess was that a peer's own history would be enough. When all disks turn slow at once there is no history, and `SlowDiskTest` failed in 7 of its 8 cases. So the timeout
 also follows the median of the current delays of the leader's disk and its peers: dropping a follower helps only if it is slower than the rest. Three of the four cases of `OverloadTest` failed before;
 the fourth was made harder afterwards.
+
+## Details of the rules in 0.9.0
+
+**Fencing notices.** Active brokers that share no partition with a fenced leader also report the fencing to it, about three per second in rotation.

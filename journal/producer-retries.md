@@ -63,3 +63,8 @@ died. One bump in one run is weak evidence for the race, so the two scenarios in
 
 `ClientBehavior` replaces three detectors, and names each adaptation. `SequenceGaps` and `FinalRefusals` share their key, but were not merged. Both ask whether a batch is its producer's oldest, but
 the first counts the refusals of any client across connections, and the second follows every batch of a Java producer on one connection. One class would have kept both sets of state.
+
+## Details of the rules in 0.9.0
+
+**Recognizing KafkaJS.** A batch counts as that of KafkaJS if it arrives in Produce 7 without a software name,
+  its leader epoch is 0, its `ClientID` does not start with `sarama`, and it is transactional or has producer epoch 0. Sarama requests its producer id without a transaction timeout, and then gets producer epoch 1.

@@ -76,3 +76,20 @@ In `ProducerSpillTest` that took the lookups for 10,800 batches from 2,459 to 0.
 **Wrong guess: that this was the cause.** On 12 machines the reads still took 1.8 cores, and the produce p99 was 7.6 and 13.4 s, against 3.9 and 4.1 s for 0d59a36. They were for first batches. The highest spilled id
 is kept per broker, so a producer that had been spilled for one partition was looked up in each other one that it reached, and a skewed load reaches new ones for minutes. A log that has evicted nothing since it was opened
 has all its producers in memory, and now reads nothing for an unknown one. [docs/performance.md](../docs/performance.md) has the result.
+
+## Details of the rules in 0.9.0
+
+**State snapshots.**
+
+| The follower's log | Consequence |
+|---|---|
+| Lacks chunks, or ends below the snapshot | It cannot join the ISR, and counts as damaged in an election. Its next session starts a new snapshot |
+| Meets an offset gap above the snapshot | It ends the session, and requests a new snapshot (the event `replication.snapshot_requested`). Until it is in sync, the leader then compacts only up to that snapshot or what it has sent, unless its disk is nearly full |
+| Is elected without a complete snapshot, because no better log exists | It refuses idempotent batches until it has rebuilt the state from its own batches (`replication.snapshot_abandoned`) |
+
+**Rebuilding lost producers.** `LOST_PRODUCERS` is cleared by copying the log again. A leader that is alone in its ISR instead rebuilds
+the state from its own batches (the event `storage.producers_rebuilt`), after unreadable ones have been repaired if the partition has other replicas.
+If batches were deleted or compacted and the min ISR is above 1, it waits for a successor, until a follower needs its snapshot and no other ELR member remains.
+A sole replica skips corrupt batches, but waits until those in a bad sector are readable or deleted.
+A rebuild takes a skipped batch's producer from that batch's record. Data of level 5 lacks it, so there the rebuild waits until the batch is restored or deleted.
+A start-up that restores a batch which a rebuild has skipped marks the log `LOST_PRODUCERS` again.

@@ -51,3 +51,28 @@ The ranges replace `unreadableEndOffset` and the follower's `damagedLeaderEpoch`
 - An uncommitted batch is [patched](bugs/damaged-tails-are-not-merged.md) only if another replica has it. Otherwise the leader resigns.
 - The time that ranges save on large logs was not measured.
 - The seeded runs corrupt one broker only, so merging is covered by `RangeRepairTest` and not by them.
+
+## Details of the rules in 0.9.0
+
+**Read outages.** After a failed read, a node probes the device with a page of another file. If that fails too, or finds no space, the stored bytes may be intact, so no node gives up any file. Start-up is refused, the cleaner repeats its jobs, and a
+checkpoint is repeated, until the fourth failure halts the broker. A failed read of a log marks it `UNREADABLE_RANGE`, but a failed open does not. A follower with that mark discards its log only
+after the leader has read all of its own.
+
+**Unreadable bytes.**
+
+| An unreadable range is in | Its bytes |
+|---|---|
+| A segment | stay where they are: the segment is not rewritten until the log is readable again, the block has been patched, or the log has discarded it |
+| A bad sector of a WAL or tail file | are skipped by the next checkpoint or start-up, which keeps the file as `unreadable-NAME`. Start-up also keeps the later WAL files, and while a `skipped-NUMBER` is unreadable, all files that it may refer to. The broker never deletes them: delete them once all partitions are repaired |
+
+**Restoring skipped data.** Each start-up reads skipped data again, and restores what has become readable in one checkpoint (the event `storage.skipped_data_restored`).
+Single batches become patches, if the log cannot read them. The WAL entries that a start-up could not replay are applied once all of them are readable, but only to the logs that have not changed since.
+That needs free space of twice their size. It clears their `LOST_TAIL`, unless another loss has occurred or the log was empty and may have been reset.
+Later entries may have reused their offsets, so they are not applied while a later start-up's skipped entries or a later `skipped-NUMBER` are unreadable, or after a later WAL corruption.
+
+**Patches.** `UNREADABLE_RANGE` is a set of up to eight offset ranges: the extent, or the batch in the WAL, of each failure. It is the whole log after a failed search by time, and in data of level 5.
+Every replica repairs itself, whatever its role: it reads each range, or all of a log of up to 16 `replica.chunk.bytes`, and fills it with **patches**.
+A follower copies its whole log from an intact leader only if no replica supplies a patch in two attempts, or after 32 patches. A patch is another replica's copy of an unreadable range, accepted
+if its offsets and leader epochs match the log's. It is a segment of its own, whose checkpoint range is its file number minus 2^30,
+and an extent that is cut into the log's extents, or for uncommitted batches a part of the next tail file. If the source has removed more tombstones, patches replace the log from its start through the unreadable range, or else hold only batches without an offset gap.
+A source also supplies the intact batches of a corrupt block, if the first 21 bytes of all its batches are intact.

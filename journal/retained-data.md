@@ -105,3 +105,13 @@ Most of the 1,200 other logs were sparse too, so that class held much of the dat
 In `SegmentClassTest` with 25 moderate logs (simulated), the ratio fell from 9.3 to below 4.
 With that class, the real broker read 10-13 times the bytes of 70 records at 2.1 GB, where a few unmerged segments decide, 2.3-2.5 times at 5.4 GB, and 2.0-2.3 times at 21 GB.
 These are three partitions, each read first after a restart and once the cleaner was idle, so the method differs from that of the earlier figures. That run's restarts took 0.5 to 1.5 s.
+
+## Details of the rules in 0.9.0
+
+**Sparse logs.** A log becomes **sparse** after four checkpoints with less than 16 KiB of it, and dense after four with 64 KiB or one with 1 MiB. For **very sparse**, these sizes are 1, 4 and 64 KiB. It keeps its class while changes of class take a quarter of its extents.
+
+**The manifest.** From level 7 on, a store with more than one segment or extent per 8 KiB of `log.checkpoint.bytes` keeps them in a **manifest** instead.
+
+**Extents.** A read finds the extent in memory, then the
+segment and the block by binary search in the on-disk indexes. A store has at most six extents per log plus 32,768, and a quarter more for compacted ranges.
+Each log gets four; half of the rest is divided equally and half by size, up to `log.index.max.extents`.

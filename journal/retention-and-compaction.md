@@ -83,3 +83,23 @@ first 1,500 seeds without the exception did not reach this bug; `DeletedBatchRet
 - A compaction covers 700,000 new keys and copies the partition's whole compacted part, for which it needs free space.
   Partitions with far more keys have a high write amplification.
 
+## Details of the rules in 0.9.0
+
+**Clocks without a majority or a peer.** While only a minority of the controllers answers, the last majority's readings count. Without a peer the monotonic clock must agree instead: if the clocks of the
+broker and of the controllers then all jump forward, records stay that much longer until the broker restarts. Without a peer, the time of `LogAppendTime` does not follow a backward step of all those clocks until the broker restarts.
+
+**Merges.** One starts when adjacent segments together hold at most 1/32 of both `log.segment.bytes` and the store; or there are more than `log.segment.merge.threshold` segments; or sparse segments together are four times their largest. Only their count merges those with a retention below 8 minutes.
+
+**The steps of a compaction.** A compaction maps the keys of the uncompacted records, as far as a tenth of the heap allows (2 million keys with 512 MiB), and then copies the log from its start. After each quarter of
+`log.segment.bytes` the copy replaces its input, so the extra disk space does not grow with the log. Input that shares its segments with other partitions is freed by rewrites, for which
+compaction waits once it has taken a third of the space above the reserve. A record is compacted about
+five seconds after `max.compaction.lag.ms`, plus the time of that copy. Such overdue logs have three jobs of their own, which share the cleaner's rate with the others:
+for logs up to 1/16 of `log.segment.bytes`, up to all of it, and beyond.
+
+**An unreadable log.** An unreadable log is not compacted until it is repaired, unless it is the partition's only replica. Then the records after its compacted and its damaged extents are compacted
+among themselves, into segments that count as [patches](../docs/development/storage-format.md#damage), and each key's last tombstone stays.
+
+**The age of a tombstone.** `delete.retention.ms` counts from when all replicas are in sync and none still serves the deleted records:
+a replica that has compacted tombstones makes the others compact as far. A start time that is ahead of every clock is taken again.
+
+**The last stable record.** The last stable record is never removed: if it is an expired tombstone, it ages again from the next compaction.

@@ -45,3 +45,7 @@ Retention is not a large part. With `retention.ms=120000`, 1,500 led partitions 
 cores, and checkpoints with the cleaner 0.015, before these changes.
 
 A lower priority for the checkpoint thread was considered and not tried: a thread that waits for a core also delays every garbage collection's safepoint.
+
+## Details of the rules in 0.9.0
+
+**WAL files.** A WAL file is renamed and overwritten once a checkpoint has passed it; up to 34 wait for that by default, but only one on a nearly full disk, which is deleted if a write finds no space.
