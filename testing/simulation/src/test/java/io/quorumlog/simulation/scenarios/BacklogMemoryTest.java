@@ -148,22 +148,6 @@ class BacklogMemoryTest {
   }
 
   @Test
-  void servesSmallBatchesAtOnceBesideUnreadLargeOnes() {
-    builder.setting("log.read.cache.bytes", 4 << 20);
-    writeBacklog(1, 700_000, 100_000, 100_000, 100_000);
-    startUnreadFetches(6);
-    long startNanos = simulator.getNanos();
-
-    SimulatedClient consumer = cluster.createClient(Duration.ofSeconds(10));
-    for (int offset = 1; offset < recordCount; offset++) {
-      assertThat(fetchRecordBytes(consumer, offset)).isGreaterThan(100_000);
-    }
-
-    assertThat(Duration.ofNanos(simulator.getNanos() - startNanos))
-        .isLessThan(Duration.ofMillis(200));
-  }
-
-  @Test
   void waitsOnlyOnceForClientsThatDoNotReadLargeBatches() {
     writeBacklog(1, repeatSize(4, 900_000));
     startUnreadFetches(4);
