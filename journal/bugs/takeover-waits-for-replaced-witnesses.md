@@ -14,6 +14,6 @@ Still open: restarted controllers wait 2 s while most of the newest witnesses ar
 A model-run test then found two regressions on real processes:
 
 - An abandoned directory keeps its proof. Four controllers that returned to their old directories elected before the intact nodes connected, and lost committed metadata in four of five runs. No local state can show that a voter has run on another machine since.
-- A controller's start deleted the proof of a broker in another container with the same `/dev/shm`. Two brokers in such containers still do that to each other, which only makes them wait as after a power loss.
+- A controller's start deleted the proof of a broker in another container with the same `/dev/shm`. Two brokers in such containers [did that to each other too](containers-deleted-each-others-proofs.md).
 
 **Test.** `WitnessTest.electsRestartedVotersPromptlyWhileUncommittedEntryReplacesFailedWitnesses`. The open case is marked as expected to fail beside it.

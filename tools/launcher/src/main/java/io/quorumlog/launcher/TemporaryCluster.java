@@ -83,7 +83,7 @@ public final class TemporaryCluster implements AutoCloseable {
         processes.killNodes(directory.readManifest().nodes());
       }
       Directories.deleteRecursively(directory.path());
-      SystemSharedMemory.deleteOrphanedFiles();
+      SystemSharedMemory.deleteOrphanedFiles(directory.path());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

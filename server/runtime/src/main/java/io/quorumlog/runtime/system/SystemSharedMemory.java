@@ -21,7 +21,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.UUID;
-import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * format version (int32) and a {@link Header}.
  *
  * <p>Each process maps a new file, so a file never has two writers. A process that crashes leaves
- * its file for its successor. If its data directory is deleted or emptied instead, the next broker
- * that starts on the machine deletes the file.
+ * its file for its successor. No broker deletes the file of another data directory, because the
+ * path in it may be one of another container, where it names another volume.
  */
 public final class SystemSharedMemory implements SharedMemory {
   private static final Logger LOG = LoggerFactory.getLogger(SystemSharedMemory.class);
@@ -69,9 +68,9 @@ public final class SystemSharedMemory implements SharedMemory {
     this.dataDirectory = dataDirectory.toAbsolutePath().normalize();
   }
 
-  /** Deletes the files whose data directories no longer exist. */
-  public static void deleteOrphanedFiles() {
-    deleteFiles(MEMORY_DIRECTORY, (_, dataPath) -> Files.notExists(dataPath));
+  /** Deletes the files of the data directories below {@code deletedDirectory}. */
+  public static void deleteOrphanedFiles(Path deletedDirectory) {
+    deleteOrphanedFiles(MEMORY_DIRECTORY, deletedDirectory);
   }
 
   @Override
@@ -95,10 +94,6 @@ public final class SystemSharedMemory implements SharedMemory {
     Path path = getPath(directoryId);
     try {
       ByteBuffer mapping = createFile(path, entry);
-      deleteFiles(
-          memoryDirectory,
-          (file, dataPath) ->
-              dataPath.equals(dataDirectory) ? !file.equals(path) : Files.notExists(dataPath));
       return value -> VALUE_HANDLE.setVolatile(mapping, 0, value);
     } catch (IOException e) {
       LOG.warn(
@@ -144,13 +139,12 @@ public final class SystemSharedMemory implements SharedMemory {
     }
   }
 
-  /** {@code isOrphaned} receives a file and the path of its data directory. */
-  private static void deleteFiles(Path memoryDirectory, BiPredicate<Path, Path> isOrphaned) {
+  static void deleteOrphanedFiles(Path memoryDirectory, Path deletedDirectory) {
     try (DirectoryStream<Path> paths =
         Files.newDirectoryStream(memoryDirectory, FILE_PREFIX + "*")) {
       for (Path path : paths) {
         Contents contents = readFile(path);
-        if (contents != null && isOrphaned.test(path, Path.of(contents.header().dataPath()))) {
+        if (contents != null && Path.of(contents.header().dataPath()).startsWith(deletedDirectory)) {
           Files.deleteIfExists(path);
         }
       }

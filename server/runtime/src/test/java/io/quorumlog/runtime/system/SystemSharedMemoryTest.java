@@ -72,20 +72,39 @@ class SystemSharedMemoryTest {
     assertThat(memory.readEntry(DIRECTORY_ID)).isNull();
   }
 
+  /** Two containers mount their volumes at the same path. */
   @Test
-  void deletesFilesOfDeletedAndEmptiedDirectories() throws IOException {
-    openMemory("deleted").createEntry(new UUID(4, 4), ENTRY);
-    openMemory("data").createEntry(new UUID(5, 5), ENTRY);
-    openMemory("other").createEntry(new UUID(6, 6), ENTRY);
-    Files.delete(root.resolve("deleted").resolve(DataDirectoryLock.FILE_NAME));
-    Files.delete(root.resolve("deleted"));
+  void keepsEntryOfAnotherVolumeAtTheSamePath() throws IOException {
+    openMemory("data").createEntry(DIRECTORY_ID, ENTRY);
 
+    openMemory("data").createEntry(new UUID(5, 5), ENTRY);
+
+    assertThat(openMemory("data").readEntry(DIRECTORY_ID)).isEqualTo(ENTRY);
+  }
+
+  /** A container does not see the volume of another. */
+  @Test
+  void keepsEntryOfInvisibleDirectory() throws IOException {
+    openMemory("data").createEntry(DIRECTORY_ID, ENTRY);
+    Files.move(root.resolve("data"), root.resolve("unmounted"));
+
+    openMemory("other").createEntry(new UUID(5, 5), ENTRY);
+
+    assertThat(openMemory("data").readEntry(DIRECTORY_ID)).isEqualTo(ENTRY);
+  }
+
+  @Test
+  void deletesOwnEntryAndThoseBelowDeletedDirectory() throws IOException {
+    openMemory("cluster/node-1").createEntry(new UUID(4, 4), ENTRY);
+    openMemory("cluster-2/node-1").createEntry(new UUID(6, 6), ENTRY);
     SharedMemory memory = openMemory("data");
     memory.createEntry(DIRECTORY_ID, ENTRY);
+
     memory.deleteEntry(DIRECTORY_ID);
+    SystemSharedMemory.deleteOrphanedFiles(root.resolve("shm"), root.resolve("cluster"));
 
     assertThat(listFiles()).hasSize(1);
-    assertThat(openMemory("other").readEntry(new UUID(6, 6))).isEqualTo(ENTRY);
+    assertThat(openMemory("cluster-2/node-1").readEntry(new UUID(6, 6))).isEqualTo(ENTRY);
   }
 
   private SharedMemory openMemory(String dataDirectoryName) throws IOException {
