@@ -137,8 +137,9 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
     Thread abortHook = new Thread(processes::abortSpawnedNodes, "abort-start");
     Runtime.getRuntime().addShutdownHook(abortHook);
+    List<Integer> skippedIds;
     try {
-      processes.startCluster(Duration.ofSeconds(timeoutSeconds));
+      skippedIds = processes.startCluster(Duration.ofSeconds(timeoutSeconds));
     } catch (StartupException e) {
       // It has stopped the nodes that must not keep running.
       Runtime.getRuntime().removeShutdownHook(abortHook);
@@ -149,9 +150,14 @@ final class ClusterStartCommand implements Callable<Integer> {
     System.out.printf(
         "%d controllers and %d brokers serve from %s.%nbootstrap.servers=%s%n",
         manifest.listNodes(NodeRole.CONTROLLER).size(),
-        manifest.listNodes(NodeRole.BROKER).size(),
+        manifest.listNodes(NodeRole.BROKER).size() - skippedIds.size(),
         directory.path(),
         manifest.bootstrapServers());
+    for (int nodeId : skippedIds) {
+      System.err.printf(
+          "Node %1$d is decommissioned and stays stopped. 'cluster remove-node %1$d' deletes it, and 'cluster start-node %1$d' registers it again.%n",
+          nodeId);
+    }
     for (NodeEntry node : manifest.listNodes(NodeRole.BROKER)) {
       directory.listMembers(node).stream()
           .filter(broker -> !Files.isDirectory(Path.of(broker.dataDir())))

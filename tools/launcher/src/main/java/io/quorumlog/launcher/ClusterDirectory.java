@@ -10,6 +10,7 @@ import io.quorumlog.monitoring.NodeMonitor;
 import io.quorumlog.node.NodeRole;
 import io.quorumlog.node.config.DirectorySettings;
 import io.quorumlog.node.config.PropertiesReader;
+import io.quorumlog.raft.log.StoredMetadataLog;
 import io.quorumlog.raft.observer.ClusterIdPin;
 import io.quorumlog.runtime.system.ReadOnlyDisk;
 import java.io.Closeable;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -160,6 +162,23 @@ public record ClusterDirectory(Path path) {
       }
     }
     return null;
+  }
+
+  /** Returns the metadata log of each member of {@code nodes}, unless it is empty or damaged. */
+  Map<Integer, StoredMetadataLog> readMetadataLogs(List<NodeEntry> nodes) {
+    Map<Integer, StoredMetadataLog> logsById = new TreeMap<>();
+    for (NodeEntry member : nodes.stream().flatMap(node -> listMembers(node).stream()).toList()) {
+      try {
+        StoredMetadataLog log =
+            StoredMetadataLog.readLog(new ReadOnlyDisk(Path.of(member.dataDir())));
+        if (log.damage() == null && log.entries().getEndOffset() > 0) {
+          logsById.put(member.id(), log);
+        }
+      } catch (IOException | StartupException _) {
+        // The node reports this when it starts.
+      }
+    }
+    return logsById;
   }
 
   /** Excludes other launcher processes from this directory until the result is closed. */

@@ -115,16 +115,22 @@ public final class ClusterProcesses {
    * Starts every stopped node and waits until all serve. If that fails, stops the nodes that it
    * started, unless only single disks' brokers have failed, or a partition of the offsets topic
    * waits for an operator, whose commands need running nodes.
+   *
+   * @return the ids of the nodes that stay stopped, because they are decommissioned
    */
-  public void startCluster(Duration timeout) throws IOException, InterruptedException {
+  public List<Integer> startCluster(Duration timeout) throws IOException, InterruptedException {
     checkPortsUnused();
     if (directory.readManifest().nodes().stream().noneMatch(this::isRunning)) {
       PartialRestoreCheck.checkControllers(directory);
     }
-    List<NodeEntry> spawned = spawnNodes(directory.readManifest().nodes());
+    List<NodeEntry> stoppedNodes =
+        directory.readManifest().nodes().stream().filter(node -> !isRunning(node)).toList();
+    List<Integer> skippedIds =
+        DecommissionedNodes.selectNodes(directory, stoppedNodes).stream().map(NodeEntry::id).toList();
+    List<NodeEntry> spawned = spawnNodes(listNodesExcept(skippedIds));
     List<NodeEntry> failedBrokers;
     try {
-      failedBrokers = new ReadinessWaiter(directory, this).waitUntilReady(timeout);
+      failedBrokers = new ReadinessWaiter(directory, this).waitUntilReady(listNodesExcept(skippedIds), timeout);
     } catch (StartupException e) {
       if (spawned.stream().allMatch(this::isRunning)
           && directory.readManifest().nodes().stream()
@@ -144,6 +150,13 @@ public final class ClusterProcesses {
               .formatted(
                   failedBrokers.stream().map(NodeEntry::dataDir).toList(), timeout.toSeconds()));
     }
+    return skippedIds;
+  }
+
+  private List<NodeEntry> listNodesExcept(List<Integer> nodeIds) {
+    return directory.readManifest().nodes().stream()
+        .filter(node -> !nodeIds.contains(node.id()))
+        .toList();
   }
 
   /** Fails if another process answers at the port of a stopped node. */

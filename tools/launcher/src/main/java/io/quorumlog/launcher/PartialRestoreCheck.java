@@ -5,15 +5,11 @@ import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.node.NodeRole;
 import io.quorumlog.raft.cluster.VoterSet;
 import io.quorumlog.raft.log.StoredMetadataLog;
-import io.quorumlog.runtime.system.ReadOnlyDisk;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Finds a controller that a restore of the cluster has left out. To the quorum it looks like the
@@ -29,7 +25,7 @@ final class PartialRestoreCheck {
   static void checkControllers(ClusterDirectory directory) {
     ClusterManifest manifest = directory.readManifest();
     Map<Integer, StoredMetadataLog> logsById =
-        readLogs(directory, manifest.listNodes(NodeRole.CONTROLLER));
+        directory.readMetadataLogs(manifest.listNodes(NodeRole.CONTROLLER));
     StoredMetadataLog latest =
         logsById.values().stream()
             .max(Comparator.comparingLong(StoredMetadataLog::commitOffset))
@@ -64,28 +60,9 @@ final class PartialRestoreCheck {
             // A disk outside the cluster's directory is not restored with it.
             .filter(
                 broker ->
-                    readLogs(directory, List.of(broker)).values().stream()
+                    directory.readMetadataLogs(List.of(broker)).values().stream()
                         .anyMatch(log -> log.entries().getEndOffset() <= endOffset))
             .count();
     return 2 * olderCount > brokers.size();
-  }
-
-  /** Leaves out the empty and the damaged logs, which are no sign of a restore. */
-  private static Map<Integer, StoredMetadataLog> readLogs(
-      ClusterDirectory directory, List<NodeEntry> nodes) {
-    Map<Integer, StoredMetadataLog> logsById = new TreeMap<>();
-    for (NodeEntry node :
-        nodes.stream().flatMap(entry -> directory.listMembers(entry).stream()).toList()) {
-      Path dataDirectory = Path.of(node.dataDir());
-      try {
-        StoredMetadataLog log = StoredMetadataLog.readLog(new ReadOnlyDisk(dataDirectory));
-        if (log.damage() == null && log.entries().getEndOffset() > 0) {
-          logsById.put(node.id(), log);
-        }
-      } catch (IOException | StartupException _) {
-        // The node reports this when it starts.
-      }
-    }
-    return logsById;
   }
 }
