@@ -4,6 +4,7 @@ import io.quorumlog.common.Lists;
 import io.quorumlog.launcher.RequestBatches;
 import io.quorumlog.operations.MovePlan.Move;
 import io.quorumlog.protocol.admin.BrokerStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,8 +23,14 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Starts the moves of a plan, a few per receiving broker at a time, so that each ends soon and
  * frees its old replica. Started moves continue without this process.
+ *
+ * @param pauseCheckInterval the time between two checks whether any move can continue
  */
-public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress) {
+public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress, Duration pauseCheckInterval) {
+  public MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress) {
+    this(admin, maxMovesPerBroker, progress, PausedMoveCheck.CHECK_INTERVAL);
+  }
+
   /** Also waits for all other moves in the cluster, which {@code plan} counts at their targets. */
   public boolean executePlan(MovePlan plan) throws InterruptedException {
     return executePlan(plan, _ -> true);
@@ -40,7 +47,7 @@ public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress
       throws InterruptedException {
     List<Move> queuedMoves = new ArrayList<>(plan.partitions());
     boolean isComplete = true;
-    var pausedMoveCheck = new PausedMoveCheck(admin);
+    var pausedMoveCheck = new PausedMoveCheck(admin, pauseCheckInterval);
     while (true) {
       Map<TopicPartition, PartitionReassignment> running = ClusterState.listReassignments(admin);
       if (queuedMoves.isEmpty() && running.values().stream().noneMatch(isAwaited)) {
