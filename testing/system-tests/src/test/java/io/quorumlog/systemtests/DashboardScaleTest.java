@@ -143,6 +143,15 @@ class DashboardScaleTest {
                   return groups.querySelector("td.number").getBoundingClientRect().right <= groups.getBoundingClientRect().right;
                   """))
           .isEqualTo(true);
+      assertThat(
+              browser.driver.executeScript(
+                  """
+                  return [...document.querySelectorAll("td.name, td.name *")]
+                      .filter((element) => element.scrollWidth > element.clientWidth).length;
+                  """))
+          .as("the number of truncated names")
+          .isEqualTo(0L);
+      browser.saveScreenshot("dashboard-narrow");
       browser.driver.executeScript(
           """
           window.fetch = async (path) => {
