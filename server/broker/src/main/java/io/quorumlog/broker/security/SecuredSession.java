@@ -11,7 +11,9 @@ import io.quorumlog.protocol.admin.MutationQuota;
 import io.quorumlog.runtime.Connection;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +23,14 @@ final class SecuredSession implements ClientSession {
   private static final String USER_PREFIX = "User:";
 
   /**
-   * Bounds a new connection's wait for its request quota. The first response adds a throttle of up
-   * to 1 s, and kafka-python needs the second one within 2 s. The launcher's probe waits for 1 s.
+   * Bounds a new connection's wait for its request quota, if it starts with one of {@link
+   * #DISCOVERY_API_IDS}. The first response adds a throttle of up to 1 s, and kafka-python needs the
+   * second one within 2 s. The launcher's probe waits for 1 s.
    */
-  private static final int MAX_INHERITED_REQUEST_THROTTLE_MILLIS = 200;
+  private static final int MAX_DISCOVERY_THROTTLE_MILLIS = 200;
+
+  private static final Set<Short> DISCOVERY_API_IDS =
+      Set.of(ApiKeys.API_VERSIONS.id, ApiKeys.METADATA.id, ApiKeys.DESCRIBE_QUORUM.id);
 
   /** The access of a client that has not authenticated. */
   private static final Access NO_ACCESS =
@@ -234,7 +240,10 @@ final class SecuredSession implements ClientSession {
     if (!hasInheritedRequestThrottle) {
       hasInheritedRequestThrottle = true;
       refreshAccounts(clientId);
-      throttleMillis = Math.min(takeRequestThrottleMillis(), MAX_INHERITED_REQUEST_THROTTLE_MILLIS);
+      throttleMillis = takeRequestThrottleMillis();
+      if (DISCOVERY_API_IDS.contains(apiKeyId)) {
+        throttleMillis = Math.min(throttleMillis, MAX_DISCOVERY_THROTTLE_MILLIS);
+      }
     }
     if (inheritsMutationThrottle(apiKeyId, apiVersion)) {
       hasInheritedMutationThrottle = true;

@@ -30,10 +30,14 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -134,11 +138,42 @@ class RateQuotaTest {
     }
   }
 
+  @Test
+  void appliesWholeRequestThrottleToReconnectingClientOfOtherApi() throws Exception {
+    assertThat(measureMinThrottleMillis(new ListGroupsRequestData(), ListGroupsResponseData.class))
+        .isGreaterThan(900);
+  }
+
+  /** Returns the shortest time to the response on three new connections of a client in debt. */
+  private static long measureMinThrottleMillis(
+      ApiMessage request, Class<? extends ApiMessage> responseType) throws Exception {
+    setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", 0.00001);
+    try {
+      Clients.waitUntil("the quota is in debt", () -> measureFirstResponseMillis() >= 200);
+      measureFirstResponseMillis();
+      long minMillis = Long.MAX_VALUE;
+      for (int count = 0; count < 3; count++) {
+        minMillis =
+            Math.min(
+                minMillis,
+                measureFirstResponseMillis(
+                    connection -> connection.sendRequest(request, 0, responseType)));
+      }
+      return minMillis;
+    } finally {
+      setQuota(ClientQuotaEntity.CLIENT_ID, null, "request_percentage", null);
+    }
+  }
+
   private static long measureFirstResponseMillis() throws Exception {
+    return measureFirstResponseMillis(connection -> connection.fetchMetadata(List.of()));
+  }
+
+  private static long measureFirstResponseMillis(ThrowingConsumer<BrokerConnection> sendRequest) throws Exception {
     long startNanos = System.nanoTime();
     try (var connection =
         new BrokerConnection(cluster.getNode(1).getEndpoint(), Duration.ofMinutes(1))) {
-      connection.fetchMetadata(List.of());
+      sendRequest.accept(connection);
     }
     return Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
   }
