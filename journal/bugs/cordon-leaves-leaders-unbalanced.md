@@ -18,6 +18,19 @@ In 4, a cell has too many leaders, because its share ignores how many its cordon
 the cordoned broker holds nearly every partition, 12 ended outside before and 3 after. With only the first two retries it was 4, and one repeated plan moved partitions again.
 All 3 have two cells and a cordoned broker with three quarters of the partitions. Whether they have a solution is unknown.
 
+**Third fix.** A search of layouts in which the cordoned broker often holds most partitions had 4 to 16 brokers, one or two cells, 1 to 4 racks and 1 to 3 replicas. Each row adds one change:
+
+| Change | Outside, of 3,000 | Of 20,000 |
+|---|---|---|
+| None | 468 | |
+| A broker's share of leaders is at most its share of replicas, and the others divide the rest. The rack rule can leave the cordoned broker's rack few replicas or none. This also corrects the reported shares | 178 | |
+| If all else fails, `InactiveLeaders` lets the cordoned broker lead its proportional part of its partitions, but never more than before. A move between cells changes replicas and leaders in a fixed ratio, so it could not correct both | 1 | 27 |
+| A leader replica may move to a broker at its limit, which passes a leadership on | | 9 |
+| The retries also start from the first plan's result, as a repeated command would. Without the previous row it leaves 9 too | | 1 |
+
+The copies of the 3,000 plans rose from 238,789 to 238,825 with the first two. A plan without a solution takes longer, so the new retries run only if a cordoned broker has replicas.
+The planner remains a heuristic: `balancesLeadersIfNearlyAllBrokersAreAtTheirLimit` is expected to fail.
+
 **Cost.** Such a plan copies up to two more replicas for each leadership that reordering cannot move, and can add peers.
 
 **Test.** `CordonedRebalanceTest`.

@@ -2,6 +2,7 @@ package io.quorumlog.controller.placement;
 
 import io.quorumlog.common.BrokerIds;
 import io.quorumlog.metadata.PartitionState;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,8 +136,13 @@ final class CopysetTransfers {
     boolean hasFixedReplicas =
         locationsById.values().stream()
             .anyMatch(broker -> !broker.active() && load.getReplicaCount(broker.brokerId()) > 0);
-    while (!new LeaderBalancer(receivers, assignments, quotas.getTolerance()).balanceLeaders()) {
-      if (!hasFixedReplicas || !moveLeaderReplicas()) {
+    int relaxedPassCount = 0;
+    while (!new LeaderBalancer(receivers, assignments, quotas).balanceLeaders()) {
+      if (!hasFixedReplicas) {
+        return false;
+      }
+      if (!moveLeaderReplicas(/* slackCount= */ 0)
+          && (relaxedPassCount++ == MAX_PASS_COUNT || !moveLeaderReplicas(/* slackCount= */ 1))) {
         return false;
       }
     }
@@ -144,28 +151,36 @@ final class CopysetTransfers {
 
   /**
    * Moves leader replicas from or to the brokers whose leader count is outside the tolerance, and
-   * returns whether any moved. Each move lowers the sum of the squared leader counts.
+   * returns whether any moved. Without slack, each move lowers the number of leaders outside the tolerance.
+   *
+   * @param slackCount how far a partner may leave the tolerance, which reordering may then correct
    */
-  private boolean moveLeaderReplicas() {
+  private boolean moveLeaderReplicas(int slackCount) {
     var leaderCounts = new Int2IntOpenHashMap();
     assignments.forEach(replicas -> leaderCounts.addTo(replicas[0], 1));
     List<Integer> brokerIds = receivers.stream().map(BrokerLocation::brokerId).toList();
-    double share = brokerIds.stream().mapToInt(id -> id).map(leaderCounts::get).average().orElse(0);
-    int minCount = ReplicaQuotas.computeMinCount(share, quotas.getTolerance());
-    int maxCount = ReplicaQuotas.computeMaxCount(share, quotas.getTolerance());
+    var shares =
+        new Int2DoubleOpenHashMap(
+            quotas.computeLeaderShares(
+                brokerIds.stream().mapToInt(id -> id).map(leaderCounts::get).sum()));
+    IntUnaryOperator minCounts =
+        id -> ReplicaQuotas.computeMinCount(shares.get(id), quotas.getTolerance());
+    IntUnaryOperator maxCounts =
+        id -> ReplicaQuotas.computeMaxCount(shares.get(id), quotas.getTolerance());
     IntPredicate isUnbalanced =
-        id -> leaderCounts.get(id) < minCount || leaderCounts.get(id) > maxCount;
-    Comparator<Integer> byCount = Comparator.comparingInt(id -> leaderCounts.get(id.intValue()));
+        id -> leaderCounts.get(id) < minCounts.applyAsInt(id) || leaderCounts.get(id) > maxCounts.applyAsInt(id);
+    Comparator<Integer> byExcess =
+        Comparator.comparingDouble(id -> leaderCounts.get(id.intValue()) - shares.get(id.intValue()));
     boolean hasMoved = false;
     for (int brokerId : brokerIds.stream().filter(isUnbalanced::test).toList()) {
-      boolean isGiving = leaderCounts.get(brokerId) > share;
+      boolean isGiving = leaderCounts.get(brokerId) > shares.get(brokerId);
       for (int partnerId :
-          brokerIds.stream().sorted(isGiving ? byCount : byCount.reversed()).toList()) {
+          brokerIds.stream().sorted(isGiving ? byExcess : byExcess.reversed()).toList()) {
         int sourceId = isGiving ? brokerId : partnerId;
         int receiverId = isGiving ? partnerId : brokerId;
         while (isUnbalanced.test(brokerId)
-            && leaderCounts.get(sourceId) > minCount
-            && leaderCounts.get(receiverId) < maxCount
+            && leaderCounts.get(sourceId) > minCounts.applyAsInt(sourceId) - slackCount
+            && leaderCounts.get(receiverId) < maxCounts.applyAsInt(receiverId) + slackCount
             && moveLeaderReplica(sourceId, receiverId)) {
           leaderCounts.addTo(sourceId, -1);
           leaderCounts.addTo(receiverId, 1);

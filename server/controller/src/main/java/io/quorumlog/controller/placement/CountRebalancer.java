@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
  */
 final class CountRebalancer {
   private static final int MAX_PASS_COUNT = 8;
+  private static final int MAX_INACTIVE_PASS_COUNT = 3;
 
   /**
    * The quantiles of the partition sizes that are tried as a limit for brokers with little space.
@@ -33,6 +35,7 @@ final class CountRebalancer {
   private static final List<Double> SIZE_QUANTILES = List.of(0.9, 0.7, 0.5, 0.3, 0.1);
 
   private static final List<Double> RETRY_TOLERANCE_FACTORS = List.of(0.5, 0.2, 0.0);
+  private static final List<Double> INACTIVE_TOLERANCE_FACTORS = List.of(1.0, 0.5, 0.0);
 
   private final ClusterModel model;
   private final double tolerance;
@@ -79,35 +82,73 @@ final class CountRebalancer {
     separateReplicas();
     List<int[]> separatedAssignments = model.listAssignments();
     boolean wasBalanced = describeImbalances().isEmpty();
+    boolean hasInactiveReplicas =
+        listInactiveBrokers().stream()
+            .anyMatch(broker -> model.getBroker(broker.brokerId()).replicaCount > 0);
     balanceWithSizeLimits();
     if (describeImbalances().isEmpty()) {
       return;
     }
     if (wasBalanced) {
       model.setAssignments(separatedAssignments);
-    } else {
-      retryWithLowerTolerances(separatedAssignments);
+      return;
     }
+    List<int[]> firstAssignments = model.listAssignments();
+    if (retryWithLowerTolerances(separatedAssignments)) {
+      return;
+    }
+    // A repeated rebalance would start from firstAssignments, and must find no better layout.
+    if (hasInactiveReplicas
+        && (retryWithInactiveLeaders(separatedAssignments)
+            || retryWithLowerTolerances(firstAssignments)
+            || retryWithInactiveLeaders(firstAssignments))) {
+      return;
+    }
+    model.setAssignments(firstAssignments);
   }
 
   /**
    * Cells and replica counts are corrected only up to the tolerance, which can leave none for the
    * leaders. Stricter plans copy more, so the first is kept that ends within the tolerance.
+   *
+   * @return whether one does
    */
-  private void retryWithLowerTolerances(List<int[]> initialAssignments) {
-    List<int[]> firstAssignments = model.listAssignments();
+  private boolean retryWithLowerTolerances(List<int[]> initialAssignments) {
     for (double factor : RETRY_TOLERANCE_FACTORS) {
       model.setAssignments(initialAssignments);
       new CountRebalancer(model, factor * tolerance).balanceWithSizeLimits();
-      if (describeImbalances().isEmpty()) {
-        // A repeated rebalance must move nothing.
-        balanceUntilStable();
-        if (describeImbalances().isEmpty()) {
-          return;
+      if (stabilizeBalancedLayout()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Like {@link #retryWithLowerTolerances}, but also changes which partitions inactive brokers lead. */
+  private boolean retryWithInactiveLeaders(List<int[]> initialAssignments) {
+    for (double factor : INACTIVE_TOLERANCE_FACTORS) {
+      model.setAssignments(initialAssignments);
+      var rebalancer = new CountRebalancer(model, factor * tolerance);
+      // A move between cells can change the replicas of an inactive broker again.
+      for (int pass = 0; pass < MAX_INACTIVE_PASS_COUNT; pass++) {
+        rebalancer.balanceWithSizeLimits();
+        InactiveLeaders.reorderReplicas(model, initialAssignments);
+        rebalancer.balanceWithinRegions(findRegions());
+        if (stabilizeBalancedLayout()) {
+          return true;
         }
       }
     }
-    model.setAssignments(firstAssignments);
+    return false;
+  }
+
+  /** Returns whether the layout is within the tolerance, also after a repeated rebalance. */
+  private boolean stabilizeBalancedLayout() {
+    if (!describeImbalances().isEmpty()) {
+      return false;
+    }
+    balanceUntilStable();
+    return describeImbalances().isEmpty();
   }
 
   /**
@@ -222,18 +263,24 @@ final class CountRebalancer {
             listInactiveBrokers(),
             PlacementLoad.countPartitions(assignments),
             tolerance);
+    Map<Integer, Double> leaderShares =
+        quotas.computeLeaderShares(brokers.stream().mapToInt(broker -> broker.leaderCount).sum());
     List<String> imbalances = new ArrayList<>();
     for (BrokerModel broker : brokers) {
+      double leaderShare = Objects.requireNonNull(leaderShares.get(broker.getId()));
       // An equal count is no imbalance, even where the rack rule gives unequal shares.
       boolean hasReplicaShare =
           quotas.isWithinTolerance(broker.getId(), broker.replicaCount)
               || isWithinTolerance(broker.replicaCount, mean.replicaCount);
-      if (!hasReplicaShare || !isWithinTolerance(broker.leaderCount, mean.leaderCount)) {
+      boolean hasLeaderShare =
+          isWithinTolerance(broker.leaderCount, leaderShare)
+              || isWithinTolerance(broker.leaderCount, mean.leaderCount);
+      if (!hasReplicaShare || !hasLeaderShare) {
         imbalances.add(
             new MeanCounts(broker.replicaCount, broker.leaderCount)
                 .describeDifference(
                     "broker " + broker.getId(),
-                    new MeanCounts(quotas.getShare(broker.getId()), mean.leaderCount)));
+                    new MeanCounts(quotas.getShare(broker.getId()), leaderShare)));
       }
     }
     return imbalances;

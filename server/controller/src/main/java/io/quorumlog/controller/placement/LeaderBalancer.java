@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 final class LeaderBalancer {
   private final List<int[]> assignments;
   private final Map<Integer, Leader> leadersById = new TreeMap<>();
-  private final double tolerance;
+  private final ReplicaQuotas quotas;
 
   private static final class Leader {
     final int brokerId;
@@ -32,9 +32,18 @@ final class LeaderBalancer {
     final Map<Integer, SequencedSet<Integer>> partitionsByFollowerId = new TreeMap<>();
 
     int partitionCount;
+    double share;
 
     Leader(int brokerId) {
       this.brokerId = brokerId;
+    }
+
+    int getMinCount(double tolerance) {
+      return ReplicaQuotas.computeMinCount(share, tolerance);
+    }
+
+    int getMaxCount(double tolerance) {
+      return ReplicaQuotas.computeMaxCount(share, tolerance);
     }
 
     SequencedSet<Integer> getPartitions(int followerId) {
@@ -43,9 +52,9 @@ final class LeaderBalancer {
   }
 
   /** Replaces the elements of {@code assignments} that it reorders. */
-  LeaderBalancer(List<BrokerLocation> brokers, List<int[]> assignments, double tolerance) {
+  LeaderBalancer(List<BrokerLocation> brokers, List<int[]> assignments, ReplicaQuotas quotas) {
     this.assignments = assignments;
-    this.tolerance = tolerance;
+    this.quotas = quotas;
     brokers.forEach(broker -> leadersById.put(broker.brokerId(), new Leader(broker.brokerId())));
     for (int index = 0; index < assignments.size(); index++) {
       countPartition(index, true);
@@ -54,33 +63,36 @@ final class LeaderBalancer {
 
   /** Returns whether every broker ends within the tolerance. */
   boolean balanceLeaders() {
-    double share =
-        leadersById.values().stream().mapToInt(leader -> leader.partitionCount).average().orElse(0);
-    int minCount = ReplicaQuotas.computeMinCount(share, tolerance);
-    int maxCount = ReplicaQuotas.computeMaxCount(share, tolerance);
-    correctLeaders(
-        listLeadersOutside(minCount, maxCount), (int) Math.floor(share), (int) Math.ceil(share));
+    quotas
+        .computeLeaderShares(
+            leadersById.values().stream().mapToInt(leader -> leader.partitionCount).sum())
+        .forEach((id, share) -> Objects.requireNonNull(leadersById.get(id)).share = share);
+    correctLeaders(/* tolerance= */ 0);
     // All the brokers that a path reaches may be on the same side of the share.
-    correctLeaders(listLeadersOutside(minCount, maxCount), minCount, maxCount);
-    return listLeadersOutside(minCount, maxCount).isEmpty();
+    correctLeaders(quotas.getTolerance());
+    return listUnbalancedLeaders().isEmpty();
   }
 
-  private List<Leader> listLeadersOutside(int minCount, int maxCount) {
+  private List<Leader> listUnbalancedLeaders() {
     return leadersById.values().stream()
-        .filter(leader -> leader.partitionCount < minCount || leader.partitionCount > maxCount)
+        .filter(
+            leader ->
+                leader.partitionCount < leader.getMinCount(quotas.getTolerance())
+                    || leader.partitionCount > leader.getMaxCount(quotas.getTolerance()))
         .toList();
   }
 
-  private void correctLeaders(List<Leader> unbalanced, int minCount, int maxCount) {
-    for (Leader leader : unbalanced) {
+  /** Brings the unbalanced brokers to within {@code tolerance} of their share. */
+  private void correctLeaders(double tolerance) {
+    for (Leader leader : listUnbalancedLeaders()) {
       boolean hasPath = true;
-      while (hasPath && leader.partitionCount > maxCount) {
+      while (hasPath && leader.partitionCount > leader.getMaxCount(tolerance)) {
         hasPath =
-            passLeadership(leader, /* isGiving= */ true, other -> other.partitionCount < maxCount);
+            passLeadership(leader, /* isGiving= */ true, other -> other.partitionCount < other.getMaxCount(tolerance));
       }
-      while (hasPath && leader.partitionCount < minCount) {
+      while (hasPath && leader.partitionCount < leader.getMinCount(tolerance)) {
         hasPath =
-            passLeadership(leader, /* isGiving= */ false, other -> other.partitionCount > minCount);
+            passLeadership(leader, /* isGiving= */ false, other -> other.partitionCount > other.getMinCount(tolerance));
       }
     }
   }

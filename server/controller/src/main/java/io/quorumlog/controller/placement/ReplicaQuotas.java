@@ -111,6 +111,26 @@ final class ReplicaQuotas {
     return sharesByBrokerId.getOrDefault(brokerId, 0.0);
   }
 
+  /**
+   * Distributes {@code leaderCount} leaders equally, by broker id. A broker leads only its own
+   * replicas, of which the rack rule can allow fewer beside a fixed broker.
+   */
+  Map<Integer, Double> computeLeaderShares(int leaderCount) {
+    Map<Integer, Double> leaderShares = new HashMap<>();
+    double remainingCount = leaderCount;
+    for (var entry :
+        sharesByBrokerId.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
+      double equalShare = remainingCount / (sharesByBrokerId.size() - leaderShares.size());
+      if (entry.getValue() > equalShare - ROUNDING_MARGIN) {
+        sharesByBrokerId.keySet().forEach(id -> leaderShares.putIfAbsent(id, equalShare));
+        break;
+      }
+      leaderShares.put(entry.getKey(), entry.getValue());
+      remainingCount -= entry.getValue();
+    }
+    return leaderShares;
+  }
+
   int getMinCount(int brokerId, double allowedFraction) {
     return computeMinCount(getShare(brokerId), allowedFraction);
   }

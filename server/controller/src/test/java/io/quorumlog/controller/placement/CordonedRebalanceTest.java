@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rebalance evens out the active brokers, and leaves a cordoned broker unchanged. */
 class CordonedRebalanceTest {
@@ -92,6 +93,67 @@ class CordonedRebalanceTest {
   void balancesTheSameLayoutsWithLowerTolerance() {
     assertThat(rebalanceTwoCells(0.02)).isEmpty();
     assertThat(rebalanceTwoRacks(0.02)).isEmpty();
+  }
+
+  /** The cordoned broker holds most partitions. */
+  @ParameterizedTest
+  @CsvSource({
+    // The rack rule leaves few or no replicas to the other brokers of its rack.
+    "5, 5, 3, 1, 3, 3, 148",
+    "4, 4, 2, 1, 2, 2, 150",
+    "6, 6, 3, 2, 2, 2, 101",
+    // Moves to the second cell leave it with too many or too few leaders for its replicas.
+    "8, 4, 4, 1, 3, 3, 110",
+    "11, 6, 1, 3, 3, 3, 122",
+    "14, 7, 4, 1, 2, 2, 137",
+    // A leadership must pass through a broker that is at its limit.
+    "16, 16, 2, 2, 3, 2, 143",
+    "9, 9, 2, 3, 4, 2, 38"
+  })
+  void balancesLeadersBesideLargeCordonedBroker(
+      int brokerCount,
+      int cellSize,
+      int rackCount,
+      int cordonedId,
+      int filledBrokerCount,
+      int replicationFactor,
+      int partitionCount) {
+    ClusterModel model =
+        createModel(
+            createBrokers(brokerCount, cellSize, rackCount, cordonedId),
+            createAssignments(filledBrokerCount, replicationFactor, partitionCount));
+    BrokerModel cordoned = model.getBroker(cordonedId);
+    int replicaCount = cordoned.replicaCount;
+    int leaderCount = cordoned.leaderCount;
+
+    assertThat(listRemainingImbalances(model, TOLERANCE)).isEmpty();
+
+    assertThat(cordoned.replicaCount).isLessThanOrEqualTo(replicaCount);
+    assertThat(cordoned.leaderCount).isLessThanOrEqualTo(leaderCount);
+    List<int[]> after = model.listAssignments();
+    new MovePlanner(model).rebalanceBrokers(TOLERANCE);
+    assertThat(model.listAssignments()).as("second plan").containsExactlyElementsOf(after);
+  }
+
+  /** Broker 4 shares the rack of broker 1, which holds every partition and leads 50. */
+  @Test
+  void spreadsLeadersOverBrokersThatMayHoldReplicas() {
+    ClusterModel model = createModel(createBrokers(5, 5, 3, 1), createAssignments(3, 3, 149));
+
+    new MovePlanner(model).rebalanceBrokers(TOLERANCE);
+
+    assertThat(List.of(2, 3, 5))
+        .allSatisfy(id -> assertThat(model.getBroker(id).leaderCount).isBetween(29, 37));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the planner is a heuristic, and misses the layout in which each broker leads at most 2",
+      withExceptions = AssertionError.class)
+  void balancesLeadersIfNearlyAllBrokersAreAtTheirLimit() {
+    ClusterModel model = createModel(createBrokers(16, 16, 2, 2), createAssignments(3, 2, 40));
+
+    assertThat(listRemainingImbalances(model, TOLERANCE)).isEmpty();
   }
 
   private static List<String> rebalanceTwoCells(double planTolerance) {
