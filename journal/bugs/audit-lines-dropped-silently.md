@@ -10,4 +10,8 @@
 
 **Cost.** A line is formatted by the thread that logs it. A broker with 0.5 GiB still drops lines beyond about 15,000 at once, but says so.
 
+**Open.** A crash loses the queued lines (`keepsAuditLineAtCrashBehindStalledOutput` is expected to fail). Three ways were considered, and none built. Writing on the request's thread lets a stalled output stop the broker's event loop.
+Holding the response until its line is written still loses the line of a change that is committed just before the crash, and a stalled output would block all administration.
+Only a line of intent before the request is forwarded, or the principal in the metadata record, closes that gap. Both are a new format of the audit log.
+
 **Tests.** `QueuedAppenderTest`, and `AuditLogTest.logsEveryLevelOfLargeRequest`.

@@ -14,4 +14,8 @@
 Refusing the new target was rejected: the move then completes and deletes the other logs, which `recover` could otherwise elect. Completing the move in the entry that releases the ELR would only bring that result forward.
 Restoring the ELR needs its former members, and a proof that nothing was committed since, neither of which is stored.
 
+**A later attempt** made the other original replicas the ELR again at the new target. `electsReleasedElrMemberAfterNewTarget` then passed, but `electsNoOutdatedReplicaAfterNewTarget`
+made a replica electable that had 40 of 45 committed records. After the release, both tests have the same masks. Keeping the ELR until the completion would need a new stored mark for the leader's
+confirmation, because a leader repeats its proposal while it has an ELR. It would gain those 100 ms only: a new target just after the completion finds the other logs deleted.
+
 **Test.** `ReassignmentTest`: `refusesCancellationOfMoveToSoleIsrMemberAfterElrRelease`, `cancelsMoveToSoleIsrMemberBeforeElrRelease` and `keepsLogsAtNewTargetAfterElrRelease`. `electsReleasedElrMemberAfterNewTarget` is expected to fail.

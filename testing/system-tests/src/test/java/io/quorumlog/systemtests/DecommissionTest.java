@@ -31,10 +31,17 @@ class DecommissionTest {
     try (var cluster = TemporaryCluster.start(1, 4, SETTINGS);
         Admin admin = Clients.createAdmin(cluster)) {
       cluster.getProcesses().stopNodes(List.of(cluster.getNode(4)));
-      Commands.runQuorumlog("decommission", "--bootstrap-server", cluster.getBootstrapServers(), "--allow-fewer-racks", 4).getSuccessfulOutput();
+      Commands.runQuorumlog(
+              "decommission",
+              "--bootstrap-server",
+              cluster.getBootstrapServers(),
+              "--allow-fewer-racks",
+              4)
+          .getSuccessfulOutput();
       cluster.getProcesses().stopCluster();
 
-      Commands.Result result = Commands.runQuorumlog("cluster", "start", "--dir", cluster.getDirectory().path());
+      Commands.Result result =
+          Commands.runQuorumlog("cluster", "start", "--dir", cluster.getDirectory().path());
 
       assertThat(result.getSuccessfulOutput()).contains("3 brokers serve");
       assertThat(result.errorOutput()).contains("Node 4 is decommissioned");
@@ -80,7 +87,13 @@ class DecommissionTest {
       assertThatThrownBy(() -> decommission.drainBrokers(plan, executor))
           .hasMessageContainingAll("orders-0", "brokers [%d] are down".formatted(receiverId));
 
-      Commands.runQuorumlog("decommission", "--dir", cluster.getDirectory().path(), "--timeout=60", "--allow-fewer-racks", 1)
+      Commands.runQuorumlog(
+              "decommission",
+              "--dir",
+              cluster.getDirectory().path(),
+              "--timeout=60",
+              "--allow-fewer-racks",
+              1)
           .getSuccessfulOutput();
       assertThat(ClusterState.readState(admin).partitions().getLast().replicaIds())
           .singleElement()

@@ -126,11 +126,14 @@ public final class ClusterProcesses {
     List<NodeEntry> stoppedNodes =
         directory.readManifest().nodes().stream().filter(node -> !isRunning(node)).toList();
     List<Integer> skippedIds =
-        DecommissionedNodes.selectNodes(directory, stoppedNodes).stream().map(NodeEntry::id).toList();
+        DecommissionedNodes.selectNodes(directory, stoppedNodes).stream()
+            .map(NodeEntry::id)
+            .toList();
     List<NodeEntry> spawned = spawnNodes(listNodesExcept(skippedIds));
     List<NodeEntry> failedBrokers;
     try {
-      failedBrokers = new ReadinessWaiter(directory, this).waitUntilReady(listNodesExcept(skippedIds), timeout);
+      failedBrokers =
+          new ReadinessWaiter(directory, this).waitUntilReady(listNodesExcept(skippedIds), timeout);
     } catch (StartupException e) {
       if (spawned.stream().allMatch(this::isRunning)
           && directory.readManifest().nodes().stream()

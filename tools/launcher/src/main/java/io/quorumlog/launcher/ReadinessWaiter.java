@@ -26,13 +26,15 @@ final class ReadinessWaiter {
   }
 
   /**
-   * Waits until all members of {@code nodes} serve, except the brokers whose data directories are missing.
+   * Waits until all members of {@code nodes} serve, except the brokers whose data directories are
+   * missing.
    *
    * @return the members that do not serve after {@code timeout}, although another one of their node
    *     does
    * @throws StartupException as soon as a node exits, or if none of its members serves in time
    */
-  List<NodeEntry> waitUntilReady(List<NodeEntry> nodes, Duration timeout) throws IOException, InterruptedException {
+  List<NodeEntry> waitUntilReady(List<NodeEntry> nodes, Duration timeout)
+      throws IOException, InterruptedException {
     List<NodeEntry> members =
         nodes.stream().flatMap(node -> directory.listMembers(node).stream()).toList();
     // With several directories, a failed one must not make the other brokers look unready.

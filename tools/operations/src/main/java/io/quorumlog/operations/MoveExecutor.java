@@ -26,7 +26,8 @@ import org.apache.kafka.common.TopicPartition;
  *
  * @param pauseCheckInterval the time between two checks whether any move can continue
  */
-public record MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress, Duration pauseCheckInterval) {
+public record MoveExecutor(
+    Admin admin, int maxMovesPerBroker, Progress progress, Duration pauseCheckInterval) {
   public MoveExecutor(Admin admin, int maxMovesPerBroker, Progress progress) {
     this(admin, maxMovesPerBroker, progress, PausedMoveCheck.CHECK_INTERVAL);
   }

@@ -24,8 +24,8 @@ final class SecuredSession implements ClientSession {
 
   /**
    * Bounds a new connection's wait for its request quota, if it starts with one of {@link
-   * #DISCOVERY_API_IDS}. The first response adds a throttle of up to 1 s, and kafka-python needs the
-   * second one within 2 s. The launcher's probe waits for 1 s.
+   * #DISCOVERY_API_IDS}. The first response adds a throttle of up to 1 s, and kafka-python needs
+   * the second one within 2 s. The launcher's probe waits for 1 s.
    */
   private static final int MAX_DISCOVERY_THROTTLE_MILLIS = 200;
 

@@ -151,7 +151,8 @@ final class CopysetTransfers {
 
   /**
    * Moves leader replicas from or to the brokers whose leader count is outside the tolerance, and
-   * returns whether any moved. Without slack, each move lowers the number of leaders outside the tolerance.
+   * returns whether any moved. Without slack, each move lowers the number of leaders outside the
+   * tolerance.
    *
    * @param slackCount how far a partner may leave the tolerance, which reordering may then correct
    */
@@ -168,9 +169,12 @@ final class CopysetTransfers {
     IntUnaryOperator maxCounts =
         id -> ReplicaQuotas.computeMaxCount(shares.get(id), quotas.getTolerance());
     IntPredicate isUnbalanced =
-        id -> leaderCounts.get(id) < minCounts.applyAsInt(id) || leaderCounts.get(id) > maxCounts.applyAsInt(id);
+        id ->
+            leaderCounts.get(id) < minCounts.applyAsInt(id)
+                || leaderCounts.get(id) > maxCounts.applyAsInt(id);
     Comparator<Integer> byExcess =
-        Comparator.comparingDouble(id -> leaderCounts.get(id.intValue()) - shares.get(id.intValue()));
+        Comparator.comparingDouble(
+            id -> leaderCounts.get(id.intValue()) - shares.get(id.intValue()));
     boolean hasMoved = false;
     for (int brokerId : brokerIds.stream().filter(isUnbalanced::test).toList()) {
       boolean isGiving = leaderCounts.get(brokerId) > shares.get(brokerId);

@@ -124,7 +124,10 @@ final class CountRebalancer {
     return false;
   }
 
-  /** Like {@link #retryWithLowerTolerances}, but also changes which partitions inactive brokers lead. */
+  /**
+   * Like {@link #retryWithLowerTolerances}, but also changes which partitions inactive brokers
+   * lead.
+   */
   private boolean retryWithInactiveLeaders(List<int[]> initialAssignments) {
     for (double factor : INACTIVE_TOLERANCE_FACTORS) {
       model.setAssignments(initialAssignments);

@@ -35,7 +35,8 @@ final class InactiveLeaders {
         IntStream.range(0, assignments.size())
             .filter(index -> Arrays.stream(assignments.get(index)).anyMatch(id -> id == brokerId))
             .toArray();
-    double share = Arrays.stream(indexes).mapToDouble(index -> 1.0 / assignments.get(index).length).sum();
+    double share =
+        Arrays.stream(indexes).mapToDouble(index -> 1.0 / assignments.get(index).length).sum();
     long excessCount = countLeaders(assignments, brokerId) - Math.min(maxCount, Math.round(share));
     for (int index : indexes) {
       int[] replicas = assignments.get(index);

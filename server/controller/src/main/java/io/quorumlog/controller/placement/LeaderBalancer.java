@@ -88,11 +88,17 @@ final class LeaderBalancer {
       boolean hasPath = true;
       while (hasPath && leader.partitionCount > leader.getMaxCount(tolerance)) {
         hasPath =
-            passLeadership(leader, /* isGiving= */ true, other -> other.partitionCount < other.getMaxCount(tolerance));
+            passLeadership(
+                leader,
+                /* isGiving= */ true,
+                other -> other.partitionCount < other.getMaxCount(tolerance));
       }
       while (hasPath && leader.partitionCount < leader.getMinCount(tolerance)) {
         hasPath =
-            passLeadership(leader, /* isGiving= */ false, other -> other.partitionCount > other.getMinCount(tolerance));
+            passLeadership(
+                leader,
+                /* isGiving= */ false,
+                other -> other.partitionCount > other.getMinCount(tolerance));
       }
     }
   }

@@ -148,7 +148,8 @@ class CordonedRebalanceTest {
 
   @Test
   @ExpectedToFail(
-      value = "the planner is a heuristic, and misses the layout in which each broker leads at most 2",
+      value =
+          "the planner is a heuristic, and misses the layout in which each broker leads at most 2",
       withExceptions = AssertionError.class)
   void balancesLeadersIfNearlyAllBrokersAreAtTheirLimit() {
     ClusterModel model = createModel(createBrokers(16, 16, 2, 2), createAssignments(3, 2, 40));

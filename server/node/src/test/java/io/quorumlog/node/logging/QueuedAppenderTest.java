@@ -10,6 +10,7 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueuedAppenderTest {
   private static final int LINE_COUNT = 60_000;
@@ -29,6 +30,27 @@ class QueuedAppenderTest {
         .endsWith(
             "audit: action=drop_lines count=%d audit_count=%d"
                 .formatted(droppedCount, droppedCount));
+  }
+
+  /** A crash keeps only what the output has when the request's thread continues. */
+  @Test
+  @ExpectedToFail(
+      value = "a line waits in the heap while the output stalls",
+      withExceptions = AssertionError.class)
+  void keepsAuditLineAtCrashBehindStalledOutput() {
+    var bytes = new ByteArrayOutputStream();
+    var appender = new QueuedAppender(new PrintStream(bytes), 100_000);
+    appender.start();
+    Logger logger = new LoggerContext().getLogger(LogLevels.AUDIT_LOGGER);
+    logger.addAppender(appender);
+    String outputAtCrash;
+    synchronized (bytes) {
+      logger.info("action=delete_acl result=applied");
+      outputAtCrash = bytes.toString(StandardCharsets.UTF_8);
+    }
+    appender.stop();
+
+    assertThat(outputAtCrash).contains("action=delete_acl");
   }
 
   private static List<String> logToStalledOutput(long maxQueuedBytes) {

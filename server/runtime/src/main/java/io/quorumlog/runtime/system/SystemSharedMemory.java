@@ -144,7 +144,8 @@ public final class SystemSharedMemory implements SharedMemory {
         Files.newDirectoryStream(memoryDirectory, FILE_PREFIX + "*")) {
       for (Path path : paths) {
         Contents contents = readFile(path);
-        if (contents != null && Path.of(contents.header().dataPath()).startsWith(deletedDirectory)) {
+        if (contents != null
+            && Path.of(contents.header().dataPath()).startsWith(deletedDirectory)) {
           Files.deleteIfExists(path);
         }
       }

@@ -175,6 +175,23 @@ class ReassignmentTest {
     assertThat(scenario.getState().leaderId()).isIn(2, 3);
   }
 
+  /** Unlike in the previous test, broker 3 lacks records. The metadata does not show that. */
+  @Test
+  void electsNoOutdatedReplicaAfterNewTarget() {
+    scenario.crashAndFence(3);
+    produceValues(5);
+    scenario.runForMillis(5000);
+    scenario.crashAndFence(2);
+    reassign(1);
+    scenario.cluster.waitUntil("the ELR is released", () -> scenario.getState().elrMask() == 0);
+    assertThat(reassign(1, 2, 3)).isEqualTo(Errors.NONE);
+    scenario.crashAndFence(1);
+    scenario.startBrokers(3);
+    scenario.runForMillis(5000);
+
+    assertThat(scenario.getState().leaderId()).isNotEqualTo(3);
+  }
+
   private void loseSoleIsrMemberAfterNewTarget() {
     scenario.crashAndFence(2);
     scenario.crashAndFence(3);

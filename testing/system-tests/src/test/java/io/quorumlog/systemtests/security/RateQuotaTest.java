@@ -169,7 +169,8 @@ class RateQuotaTest {
     return measureFirstResponseMillis(connection -> connection.fetchMetadata(List.of()));
   }
 
-  private static long measureFirstResponseMillis(ThrowingConsumer<BrokerConnection> sendRequest) throws Exception {
+  private static long measureFirstResponseMillis(ThrowingConsumer<BrokerConnection> sendRequest)
+      throws Exception {
     long startNanos = System.nanoTime();
     try (var connection =
         new BrokerConnection(cluster.getNode(1).getEndpoint(), Duration.ofMinutes(1))) {
