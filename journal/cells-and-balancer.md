@@ -126,3 +126,16 @@ ever have lasted three plans. Planned copies now wait for up to a minute, and a 
 - A single partition that exceeds a broker's share can only get that broker to itself.
 - `rebalance` counts partitions, and knows no traffic. It keeps topics narrow and cells apart, but it can split an application, which the balancer then gathers again.
 - Follower load moves only with whole partitions. A rack with fewer brokers than the others therefore gives up leaderships instead.
+
+## Details of the rules in 0.9.0
+
+**The interval.** The active controller estimates each broker's CPU time once per 5 s and 250,000 partitions.
+
+**Slower machines.** A machine whose event loops need more CPU time for the same traffic gets a smaller
+share, down to 62%.
+
+**Further limits on moves.**
+
+- Nothing moves for a minute after the traffic has jumped to four times its peak and over 500 batches per second and broker, because the brokers then compile their code.
+- Applications whose requests each cost less than a quarter of a broker's load gather only if that saves 1% of the cluster's load in all.
+- A broker whose work is delayed by more than the session timeout takes part in at most four moves at a time, and in none in its first two minutes, except to relieve a hot broker.

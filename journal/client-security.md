@@ -48,3 +48,8 @@ No server change shortens a client's wait for a frozen broker, so the remedy is 
 metadata before the client reconnects. The stalls of librdkafka exceed its timeout by up to 2 s. Refreshing its
 metadata every second lowered the median stall from 1.9 to 1.4 s, but not the worst one, and costs a request per client and second.
 An earlier run gave 2.56, 1.64 and 2.71 s for its producer without that refresh, and up to 1.45 s for the Java consumer with a 1 s timeout.
+
+## Details of the rules in 0.9.0
+
+**Fetches of the signing keys.** Other tokens wait for a fetch, for at most 3 s,
+so a broker fetches at most twice in 10 s, and repeats a failed refresh after ten times its duration.

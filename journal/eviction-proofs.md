@@ -55,3 +55,8 @@ A copy with its original's addresses that starts first has nothing in its files 
 | Delay deletions, so that the original can object | A copy that starts second could object in the same way, and stop the original |
 
 A block-level clone keeps its inodes, so a token also has [the identifier of a device](disk-fingerprints.md). If a clone has those and the original's addresses too, and starts first, no observation tells it from the original.
+
+## Details of the rules in 0.9.0
+
+**Before an eviction.** Local records go only if the leader has read their object back and checked it within the last three sweeps and 10 s. It also compares every object of another leader with its own log, aborted transactions included.
+One that differs is replaced, and a marker keeps later leaders from serving it. Below feature level 9 there are no markers: an object that differs by more than its compaction keeps the partition's records local until you remove it or raise the level.

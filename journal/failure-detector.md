@@ -123,3 +123,6 @@ and later ones within 12 ms.
 - The latency that a broker reports is its shortest round trip to a controller plus its WAL sync time, or else the pauses of its process, as the third lowest of ten samples in a second.
   From the sync time it deducts four times the typical lateness of its event loop. While its nearest controller is down, it deducts the additional distance to the next one.
   A peer with sparse writes counts with the shortest of its latest syncs.
+
+**Returning brokers.** Brokers that return together share metadata entries,
+for which a registration and an unfencing each wait up to 50 ms in a cluster of 1,000 brokers, and proportionally less in a smaller one.

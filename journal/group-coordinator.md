@@ -118,3 +118,8 @@ Commit throughput and CPU per commit were not measured.
 librdkafka does not repeat an OffsetFetch that gets `NOT_COORDINATOR`, so its consumer never reads. `KAFKA_STORAGE_ERROR` makes it find the
 coordinator again and retry. On a build that refused each group's first six requests, three consumers (2.0.2, and 2.14.1 with both group
 protocols) read nothing in 15 s with the first error, and all read their record with the second. Closing the connection was not tried.
+
+## Details of the rules in 0.9.0
+
+**Suspect commits.** A commit is suspect if the same member or client has committed on a newer connection, or if its connection is older than the coordinator
+and would replace an earlier coordinator's offset. A non-member's is also suspect if another connection has committed since its own was opened. The broker closes the connection of a member, or of any client but librdkafka that may have overtaken itself. The progress of an unnamed client, which may have a pool, is exempt. Any other suspect commit waits for [a probe](../docs/development/protocol-rules.md#committed-offsets).

@@ -58,3 +58,7 @@ With the AOT cache, on a busy machine: 14.5 CPU-seconds and 7.2 s for a broker, 
 
 - A concurrent collection after the warm-up did not close the crashed nodes' files. The scratch runtime now reports each file that it opens.
 - The scenario waited for the controller's failback, which withholds leaderships from a broker that has just stalled. `WarmupScenarioTest` timed out on a busy machine. It now elects the preferred leaders itself.
+
+## Details of the rules in 0.9.0
+
+**Scheduling.** A warm-up is cancelled when other processes saturate the machine, and tried three times. A machine runs one at a time per four cores.

@@ -93,3 +93,5 @@ If batches were deleted or compacted and the min ISR is above 1, it waits for a 
 A sole replica skips corrupt batches, but waits until those in a bad sector are readable or deleted.
 A rebuild takes a skipped batch's producer from that batch's record. Data of level 5 lacks it, so there the rebuild waits until the batch is restored or deleted.
 A start-up that restores a batch which a rebuild has skipped marks the log `LOST_PRODUCERS` again.
+
+**Chunks** of a state snapshot hold about 1,000 batches each.

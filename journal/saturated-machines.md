@@ -97,3 +97,7 @@ The run beside 24 loops then passed without a fencing. It still shrinks the ISRs
 
 The rest of the client timeouts at this size are the stock clients' own: `Admin.listOffsets` for 60,000 partitions keeps its thread at
 100% for tens of seconds while the brokers are nearly idle.
+
+## Details of the rules in 0.9.0
+
+**Idle time at full size.** At [full size](../docs/performance.md#full-size), machines that were a quarter idle shed records in some runs, and those that were a sixth idle stalled writes for seconds without a fault.
