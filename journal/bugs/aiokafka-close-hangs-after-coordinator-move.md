@@ -14,3 +14,9 @@ that commit gets NOT_COORDINATOR, and the loop never ends. The test usually took
 The broker cannot avoid it by another answer: each retriable error and a closed connection lead into the same loop, and any other error drops the commit.
 
 **Fix.** The test's driver commits before it stops, which finds the new coordinator. All of the test's assertions are unchanged. The defect and that workaround are in the manual's list of client defects.
+
+## A second rare failure of that test
+
+With the additional election, the test passed five runs on overloaded cores, and in a sixth it saw the unlisted error `OffsetCommit ILLEGAL_GENERATION`. A build that logged each such answer had one in about 50 rounds of elections, with up to seven KafkaJS members:
+one of those sent generation 13 to a group at generation 14. KafkaJS rejoins when it gets NOT_COORDINATOR, and a handler that is still running commits with the former generation. Kafka refuses a former generation with the same code.
+The test now lists that code and REBALANCE_IN_PROGRESS for heartbeats and commits. A wrong answer of this kind still fails it, because it makes a member rejoin that must keep its first assignment. KafkaJS and Sarama are exempt from that check.

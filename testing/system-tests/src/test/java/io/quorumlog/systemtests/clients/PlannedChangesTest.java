@@ -61,6 +61,9 @@ class PlannedChangesTest {
               "(AddPartitionsToTxn|AddOffsetsToTxn) CONCURRENT_TRANSACTIONS",
               "OffsetFetch UNSTABLE_OFFSET_COMMIT",
               "JoinGroup MEMBER_ID_REQUIRED",
+              // KafkaJS rejoins at a coordinator move while its handlers still send requests. Other
+              // clients rejoin at these errors, which the promise NO_REBALANCE detects.
+              "(Heartbeat|OffsetCommit) (ILLEGAL_GENERATION|REBALANCE_IN_PROGRESS)",
               // A broker has yet to apply a topic's creation.
               "\\w+ UNKNOWN_TOPIC_OR_PARTITION",
               "(Metadata LEADER_NOT_AVAILABLE|ElectLeaders ELECTION_NOT_NEEDED)"));
