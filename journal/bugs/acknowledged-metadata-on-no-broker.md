@@ -17,3 +17,4 @@ Through a broker with a frozen file system it took 0.5 to 1.2 s. After a kill of
 **Test.** `AcknowledgedMetadataTest`.
 
 **Still open.** The change is lost if that broker's disk is lost too, or if every broker's sync takes over 300 ms and its own over 500.
+Any number of synced copies is lost with as many disks, and this case needs the disks of all controllers and of that broker within 200 ms. Each further copy would only raise that number, and make a request wait for another broker's disk. That was not built.

@@ -16,5 +16,9 @@ A checked commit takes one call for each participant and each broker, and waits 
 **Still open.** If all partitions of the transaction return to the same time as its coordinator, the surviving replicas equal those after an election that has lost nothing, and so does the request. No check can tell them apart, and the commit succeeds.
 An unlisted participant whose replicas are all down is not seen. A commit whose markers were only partly written when the log lost its outcome stays partial.
 
+Two narrowings of those were considered by reasoning, and **neither was built.** A checked commit could wait while any partition has no leader, but the running nodes cannot tell a lost participant from an unrelated partition.
+One dead unreplicated partition would then hold Flink's commit until the transaction times out, which loses its records after an election that has lost nothing.
+And the coordinator could look for a commit marker before it aborts. That would repair some partial commits, but not all: a partition remembers the markers of four producers, and a group none.
+
 **Tests.** `TransactionTest.refusesCommitOf...ThatMayBeForLostTransaction`. In `TransactionReplicaTest`, the ten cases of `...ItsCoordinatorHasLostIsFenced` and `...DoesNotCommitInPart` failed before the second fix,
 the `...LostNothing...` ones check that Flink still commits, and an `@ExpectedToFail` one shows the first open case.

@@ -14,5 +14,7 @@ An isolated broker of another cluster at that address is refused too, and the er
 **Cost.** Administrative requests wait for that second if the first look would refuse. The command takes up to 10 s longer for a broker that accepts connections and does not answer.
 
 **Limit.** Nobody hears a suspended machine ([a suspended process is found](confirmation-of-suspended-process.md)), or one that only other clients reach, and the earlier process of an active broker is not probed.
+No rule can refuse the first two. The command and all nodes receive the same from them as from a machine without power, for which the statement must be accepted. Nor can the broker refuse writes when it runs on:
+it sees what it sees in a controller outage, in which it must serve, and [a lease would depend on clocks](../handover.md#options). `partition.recovery.wait.ms` makes the same statement by a timer, and is off by default.
 
 **Tests.** `HandoverTest.refusesConfirmationWhileControllerHearsFencedBroker` and `refusesConfirmationWhilePeerHearsFencedBroker`; `RecoverCommandTest.refusesConfirmationOfBrokerThatAnswersClients`.
