@@ -90,9 +90,6 @@ record PartitionPlanner(
             unprovenVersions.stream().flatMap(version -> version.eligibleIds().stream()).toList());
     int bestMask = computeMask(assigned, bestIds);
     int absentMask = computeMask(assigned, absentReplicaIds);
-    int elrMask = isBestComplete ? bestMask : eligibleMask & ~computeMask(assigned, intactIds);
-    int candidateMask = elrMask | bestMask | absentMask | computeMask(assigned, longerDamagedIds);
-    int unverifiedMask = isBestComplete && candidateMask == elrMask ? 0 : candidateMask;
     int minCaughtUpEpoch =
         bestIds.stream()
             .map(logs::get)
@@ -102,6 +99,17 @@ record PartitionPlanner(
     List<Integer> conflictingIds =
         selectBrokers(
             logs, log -> !best.containsLog(log) || log.caughtUpEpoch() > minCaughtUpEpoch);
+    int elrMask =
+        isBestComplete
+            ? selectProvingMask(assigned, versions, logs, best, bestIds, conflictingIds)
+            : eligibleMask & ~computeMask(assigned, intactIds);
+    int otherMask = absentMask | computeMask(assigned, longerDamagedIds);
+    int candidateMask = elrMask | bestMask | otherMask;
+    boolean isVerified =
+        isBestComplete
+            && ((elrMask & ~bestMask) | otherMask) == 0
+            && (elrMask & computeMask(assigned, listUnconfirmedCopies(versions))) == 0;
+    int unverifiedMask = isVerified ? 0 : candidateMask;
     return new PartitionPlan(
         new MetadataRecord.ChangeReplicas(
             partitionId.topicId(),
@@ -118,6 +126,54 @@ record PartitionPlanner(
             || conflictingIds.stream()
                 .anyMatch(brokerId -> (assigned.getReplicaBit(brokerId) & candidateMask) == 0),
         absentMask != 0 || !isBestComplete);
+  }
+
+  /**
+   * Returns the replicas whose logs prove that {@code best} is complete. An inventory may be of an
+   * older copy of a disk, which only its registration shows, so the election must depend on them.
+   */
+  private static int selectProvingMask(
+      PartitionState assigned,
+      List<Version> versions,
+      NavigableMap<Integer, LogInventory> logs,
+      LogInventory best,
+      List<Integer> bestIds,
+      List<Integer> conflictingIds) {
+    List<Integer> selfProvingIds =
+        logs.entrySet().stream()
+            .filter(entry -> bestIds.contains(entry.getKey()))
+            .filter(
+                entry ->
+                    versions.stream()
+                        .allMatch(
+                            version ->
+                                isComplete(entry.getValue(), version, List.of(entry.getKey()))))
+            .map(Map.Entry::getKey)
+            .toList();
+    // As a candidate, a conflicting log could outrank the best one.
+    List<Integer> eligibleIds =
+        selectBrokers(logs, log -> !log.isDamaged()).stream()
+            .filter(id -> !conflictingIds.contains(id))
+            .filter(
+                id ->
+                    versions.stream()
+                        .filter(version -> best.caughtUpEpoch() <= version.state().leaderEpoch())
+                        .anyMatch(version -> version.eligibleIds().contains(id)))
+            .toList();
+    return Stream.of(selfProvingIds, eligibleIds, bestIds)
+        .mapToInt(brokerIds -> computeMask(assigned, brokerIds))
+        .filter(mask -> mask != 0)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Returns the unverified replicas whose earlier processes may have had a longer log. */
+  private List<Integer> listUnconfirmedCopies(List<Version> versions) {
+    return versions.stream()
+        .map(Version::state)
+        .flatMap(state -> streamIds(state.selectReplicas(state.unverifiedMask())))
+        .filter(image.getHandovers().detachedProcessesByBrokerId()::containsKey)
+        .toList();
   }
 
   /** A partition that only has logs is represented by its restored state. */

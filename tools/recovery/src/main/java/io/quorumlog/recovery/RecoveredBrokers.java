@@ -108,7 +108,8 @@ final class RecoveredBrokers {
             broker.rack(),
             BrokerRegistration.State.FENCED,
             isReplaced(broker) ? 0 : broker.walPosition(),
-            broker.rolledBack()));
+            broker.rolledBack(),
+            isReplaced(broker) ? null : broker.fingerprint()));
   }
 
   /** Registers the inventoried directory of a broker that no metadata log has. */

@@ -14,7 +14,9 @@ import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.client.AdminRequests;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -90,6 +92,7 @@ class CopiedDiskTest {
   void electsNoOriginalWithDamagedHistoryAfterItsConfirmedCopy() {
     List<SimulatedDisk.Snapshot> originals =
         restoreRecentImages(Copy.VOLUME, Scenario.createValues("second", 100));
+    scenario.assertStaysLeaderless();
     recovery.confirmReplacedProcesses();
     scenario.waitForIsr(1, 2, 3);
     scenario.produceValues("third");
@@ -216,6 +219,68 @@ class CopiedDiskTest {
     scenario.runForMillis(20_000);
 
     assertThat(scenario.cluster.getState(partition).leaderId()).isEqualTo(PartitionState.NO_LEADER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void metadataRecoveryElectsNoLaggingReplicaOnEvidenceOfOlderCopies(boolean isLongerThanCopies)
+      throws IOException {
+    var loss = new MetadataLoss(scenario);
+    scenario.produceValues("first");
+    scenario.cluster.stopCheckingHistory();
+    List<SimulatedDisk.Snapshot> images = takeSnapshots();
+    List<String> values = new ArrayList<>(List.of("first"));
+    if (isLongerThanCopies) {
+      scenario.produceValues("second");
+      values.add("second");
+    }
+    recovery.crashAndForget(3);
+    scenario.produceValues("third");
+    values.add("third");
+    scenario.runForMillis(5000);
+    loseAllPower();
+    List<SimulatedDisk.Snapshot> originals = takeSnapshots();
+    loss.emptyControllers();
+    for (int brokerId : List.of(1, 2)) {
+      scenario.getDisk(brokerId).restoreSnapshot(images.get(brokerId - 1));
+      Copy.VOLUME.markDisk(scenario.getDisk(brokerId));
+    }
+
+    loss.recoverMetadata(Set.of());
+    scenario.startStoppedNodes();
+    recovery.waitUntilServingClients(1, 2, 3);
+
+    scenario.assertStaysLeaderless();
+    recovery.losePower(1, 2);
+    for (int brokerId : List.of(1, 2)) {
+      scenario.getDisk(brokerId).restoreSnapshot(originals.get(brokerId - 1));
+      scenario.getDisk(brokerId).setVolumeIds(List.of("volume"));
+    }
+    scenario.startStoppedNodes();
+    scenario.runForMillis(5000);
+    recovery.confirmReplacedProcesses();
+    scenario.assertReplicasHold(values);
+  }
+
+  @Test
+  void metadataRecoveryDoesNotConfirmWaitingCopies() throws IOException {
+    var loss = new MetadataLoss(scenario);
+    restoreRecentImages(Copy.VOLUME, List.of("second"));
+    scenario.assertStaysLeaderless();
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      var broker = scenario.cluster.getBroker(brokerId);
+      broker.shutDown();
+      scenario.cluster.waitUntil("the broker has stopped", () -> !broker.getMachine().isRunning());
+    }
+    loss.emptyControllers();
+
+    loss.recoverMetadata(Set.of());
+    scenario.startStoppedNodes();
+    recovery.waitUntilServingClients(1, 2, 3);
+
+    scenario.assertStaysLeaderless();
+    recovery.confirmReplacedProcesses();
+    scenario.assertReplicasHold("first");
   }
 
   @Test

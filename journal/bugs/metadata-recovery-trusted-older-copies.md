@@ -1,0 +1,20 @@
+# `recover-metadata` took older copies of disks for intact replicas
+
+**Found by** a model-run test of real processes, in 2 of 2 runs of each form.
+
+**Symptom.** The controllers' data was lost, and both ISR members were on older copies of their disks. After the recovery the third, lagging replica was elected cleanly, and 100 of 300 acknowledged records were gone although the originals had survived.
+In a second form, a partition that waited for a confirmation of its copies was elected without one.
+
+**Cause.** An inventory does not show that its directory is an older copy. The plan took any undamaged ISR member as proof that the best log is complete, and made that log's broker a verified ELR member.
+The controller did find the copies at their registrations, but the election no longer depended on them. The plan also cleared the bits that made unconfirmed copies count.
+
+**Fix.** Only a broker whose own log proves that it is complete becomes a verified member. If no holder of the best log does, the members that gave the proof form the ELR, and the election waits for them and that holder.
+A replica that was unverified stays so while its broker has a detached process.
+
+**Rejected.** The history, WAL position and fingerprint in the inventory: a new format, and a second implementation of `DiskCheck`.
+
+**Cost.** After a recovery, a replica from outside the last known ISR and ELR no longer leads alone, even with an equal log.
+
+**Limit.** A member whose log conflicts with the best one, as after diverged histories, cannot be a candidate. If only such members gave the proof, the best log is still elected on their inventories.
+
+**Tests.** `CopiedDiskTest.metadataRecoveryElectsNoLaggingReplicaOnEvidenceOfOlderCopies` and `metadataRecoveryDoesNotConfirmWaitingCopies`.
