@@ -1,4 +1,4 @@
-# Open: consumers of large records displace each other's responses
+# Consumers of large records displaced each other's responses
 
 **Found by** a model-run test of the [buffer accounting](../buffer-accounting.md). Release 0.8.0 has it too.
 
@@ -22,7 +22,31 @@ The eight consumers then got 67 records without a disconnection, and consumers o
 **Wrong guess: that bytes are the resource.** It is bytes times holding time. And the queue began at three quarters of the limit, so it delayed responses that had fitted before. Two slow consumers were enough for that, where the bug needs more, so the bug is the lesser harm.
 Steady slow readers were also closed, apparently because the kernel shows their progress less often than every 3 s.
 
-**Left to try.** Let nothing wait that fits into the whole limit, and queue only a connection that has just been displaced. Keep a waiter's tiered block, or it is downloaded up to 25 times. Stop probing further partitions once one batch fills a response,
-which raised eight consumers of 64 partitions from 627 to 2,496 MB in 20 s together with the admission, and was undone with it.
+**Fix.** `DisplacedConsumers` queues only the consumers that take part in the cycle. A displacement passes to the next connection of the same host and client id. After two of them, or two displacements of a queued consumer's response,
+a Fetch reserves its last response's size before it reads anything, so a waiter holds no disk reservation and no tiered block. It keeps its position across requests, and may fill the whole limit but a 32nd.
 
-**Test.** `BacklogMemoryTest.servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory` is expected to fail.
+It waits only for responses that take at most twice as long as its own, and displaces slower ones as before. That one rule covers fast consumers, slow ones and stalled ones, and needs no measure of a socket's progress.
+A consumer that has never completed a response takes twice the age of its displaced one as its duration, so the estimate converges by exponential backoff.
+
+Real processes at 512 MiB, old and new at the same time on three shared cores, mostly one run of 25 to 30 s each. Part of the runs preceded the corrections below.
+
+| Consumers | Before | After |
+|---|---|---|
+| 8 of 7 MB at 10 MB/s | 0 records, 632 disconnections | 30, 22 disconnections |
+| The same at 50 MB/s, and at 1 MB/s for 70 s | 0 and 0 | 181 and 12, each consumer at least 1 |
+| The same at 5 MB/s; a live one of 2 MB | 0; 67 of 68 | 16; 69 of 70 |
+| 6 of tiered 5 MB at 3 MB/s | 0, and 675 MB downloaded | 20, and 190 MB |
+| 8 of 7 MB that pause for 1.5 s | 84 | 90 |
+| 24 of 1 MB at 200 kB/s; a live one of 1 MB | 1; 151 of 151 | 19; 151 of 151 |
+| 2 of 6 MB at 1 MB/s; 2 MB at 12 MB/s | 14; 180 of 180 | 14; 181 of 182 |
+| 2 of 7 MB at 1 MB/s; 2 MB, unthrottled | 6; 91 of 91 | 6; 91 of 91 |
+| 2 GiB: 16 of 7 MB at 1 MB/s; 7 MB, unthrottled | 0; 61 of 61 | 0; 61 of 61 |
+
+**Wrong guesses.** Eight unthrottled consumers stayed in the queue, and got 150 and 99 records instead of 183 and 238. A response that takes under 100 ms now ends its consumer's queueing.
+The first version doubled the age at every displacement, also below a known duration. A slightly faster newcomer then took the others for slow, and got 16 records where they got 0 to 5.
+
+**What remains.** Each consumer is disconnected a few times before it queues. Much faster consumers of large records still displace the slow ones, which can then get nothing, as in the last row. Protecting those is what delayed live consumers in both earlier fixes.
+
+**Cost.** A queued consumer gets empty responses while it waits. Any other Fetch with records pays two calls, and a large response one set entry.
+
+**Tests.** `BacklogMemoryTest.servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory` and `queuesSlightlyFasterConsumerThatJoinsContendingOnes` fail without the fix. `displacesNoContendingConsumerForFastOne` is expected to fail.

@@ -324,12 +324,17 @@ final class ClientConnection implements ConnectionHandler {
     return open
         ? inFlightRequestBytes
             + order.getWaitingBytes()
-            + bufferedBytes
-            + sharedFrameBytes
-            + sentResponses.countRetainedBytes()
-            + transport.getUnsentBytes()
+            + getResponseBytes()
             + transport.getUndeliveredBytes()
         : 0;
+  }
+
+  /** Returns the part of {@link #getHeldBytes} that unsent responses take. */
+  long getResponseBytes() {
+    return bufferedBytes
+        + sharedFrameBytes
+        + sentResponses.countRetainedBytes()
+        + transport.getUnsentBytes();
   }
 
   /** Takes effect at the next {@link #handleBufferChange}. */
@@ -356,6 +361,10 @@ final class ClientConnection implements ConnectionHandler {
 
   int getResponseAllowanceBytes() {
     return memoryAccount.getResponseAllowanceBytes();
+  }
+
+  ClientMemory.Account getMemoryAccount() {
+    return memoryAccount;
   }
 
   ByteBuf allocateBuffer() {

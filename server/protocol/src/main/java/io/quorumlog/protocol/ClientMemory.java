@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The broker-wide bound on what client connections hold: request bytes, requests in progress and
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *   <li>Above half the limit, a connection is read only when it has no request in progress and no
  *       unsent response.
  *   <li>Above the limit, connections are closed in the order of held bytes times holding time.
+ *       {@link DisplacedConsumers} keeps their clients from doing that to each other again.
  * </ol>
  */
 final class ClientMemory {
@@ -54,18 +56,44 @@ final class ClientMemory {
     private boolean reserved;
     private long reservationNanos;
 
+    private DisplacedConsumers.@Nullable Consumer consumer;
+    private boolean hasAskedForRecords;
+
     private Account(ClientConnection connection) {
       this.connection = connection;
     }
 
     /** Records what the connection holds now. This may close any connection. */
     void updateHeldBytes() {
+      long previousBytes = heldBytes;
       refreshHeldBytes();
       if (getUsedBytes() > getLimitBytes()) {
         closeLargestHolders();
+      } else if (displacedConsumers.needsSweep()
+          && displacedConsumers.isLarge(previousBytes - heldBytes)) {
+        displacedConsumers.grantFreeMemory();
       }
       if (isUnderPressure()) {
         scheduleSweep();
+      }
+    }
+
+    /** Implements {@link RequestContext#admitRecords}. */
+    boolean admitRecords(ClientRequest request, Runnable listener) {
+      if (!hasAskedForRecords) {
+        hasAskedForRecords = true;
+        consumer = displacedConsumers.inheritDisplacement(request);
+      }
+      return consumer == null || consumer.admitRecords(request, listener);
+    }
+
+    /** Implements {@link RequestContext#recordFetchResponse}. */
+    void recordFetchResponse(ClientRequest request, int recordBytes) {
+      if (consumer == null && displacedConsumers.isLarge(recordBytes)) {
+        consumer = displacedConsumers.createConsumer(request);
+      }
+      if (consumer != null) {
+        consumer.recordResponse(recordBytes);
       }
     }
 
@@ -126,6 +154,9 @@ final class ClientMemory {
       totalBytes -= heldBytes;
       heldBytes = 0;
       releaseRequest();
+      if (consumer != null) {
+        consumer.close();
+      }
     }
 
     private void refreshHeldBytes() {
@@ -135,6 +166,9 @@ final class ClientMemory {
       if (currentBytes == 0) {
         holdingSweepCount = 0;
       }
+      if (consumer != null) {
+        consumer.recordHeldBytes(connection.getResponseBytes());
+      }
     }
   }
 
@@ -142,6 +176,7 @@ final class ClientMemory {
   private final EventLoop loop;
   private final int configuredBytes;
   private final long reservationTimeoutNanos;
+  private final DisplacedConsumers displacedConsumers;
   private final Set<Account> accounts = new LinkedHashSet<>();
 
   /** Smallest first, so that a queue of huge requests does not delay ordinary ones. */
@@ -163,6 +198,7 @@ final class ClientMemory {
   ClientMemory(NodeRuntime runtime, EventLoop loop, Settings settings) {
     this.runtime = runtime;
     this.loop = loop;
+    displacedConsumers = new DisplacedConsumers(loop, this);
     configuredBytes = settings.get(ProtocolSettings.MAX_CLIENT_MEMORY_BYTES);
     reservationTimeoutNanos = settings.get(ProtocolSettings.REQUEST_READ_TIMEOUT).toNanos();
   }
@@ -190,7 +226,7 @@ final class ClientMemory {
   }
 
   /** Connections keep half of the limit, so that one large response does not close them all. */
-  private long getUsedBytes() {
+  long getUsedBytes() {
     return totalBytes + Math.min(encodingBytes.get(), getLimitBytes() / 2);
   }
 
@@ -223,6 +259,9 @@ final class ClientMemory {
             .toList();
     for (int index = 0; index < holders.size() && !hasSpareBytes(0); index++) {
       Account account = holders.get(index);
+      if (account.consumer != null) {
+        account.consumer.recordDisplacement();
+      }
       account.connection.abortConnection(
           "protocol.memory_limit",
           "it holds %d of %d bytes, with connections.max.memory.bytes=%d"
@@ -230,7 +269,7 @@ final class ClientMemory {
     }
   }
 
-  private void scheduleSweep() {
+  void scheduleSweep() {
     if (!sweepScheduled) {
       sweepScheduled = true;
       loop.schedule(SWEEP_INTERVAL_NANOS, this::sweepAccounts);
@@ -257,7 +296,8 @@ final class ClientMemory {
       }
       account.connection.updateReadEnabled();
     }
-    if (isUnderPressure() || !waitingAccounts.isEmpty()) {
+    displacedConsumers.sweepConsumers();
+    if (isUnderPressure() || !waitingAccounts.isEmpty() || displacedConsumers.needsSweep()) {
       scheduleSweep();
     }
   }

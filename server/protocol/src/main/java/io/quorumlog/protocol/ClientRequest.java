@@ -294,6 +294,18 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
+  public boolean admitRecords(Runnable listener) {
+    return !isConnected() || connection.getMemoryAccount().admitRecords(this, listener);
+  }
+
+  @Override
+  public void recordFetchResponse(int recordBytes) {
+    if (recordBytes > 0 && isConnected()) {
+      connection.getMemoryAccount().recordFetchResponse(this, recordBytes);
+    }
+  }
+
+  @Override
   public boolean chargeMemory(long sizeBytes) {
     if (!completed && isConnected()) {
       connection.chargeRequest(this, sizeBytes);

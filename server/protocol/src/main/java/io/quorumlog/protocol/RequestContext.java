@@ -264,6 +264,18 @@ public interface RequestContext {
     return Integer.MAX_VALUE;
   }
 
+  /**
+   * Returns whether a Fetch may read records now. If not, its client has had responses displaced,
+   * and {@code listener} runs once it may. That must only schedule a task. The client's next Fetch
+   * keeps the position in the queue.
+   */
+  default boolean admitRecords(Runnable listener) {
+    return true;
+  }
+
+  /** Must directly precede the response to a Fetch. */
+  default void recordFetchResponse(int recordBytes) {}
+
   /** Returns the size of the largest response that the broker's memory can hold. */
   default int getMaxResponseBytes() {
     return Integer.MAX_VALUE;

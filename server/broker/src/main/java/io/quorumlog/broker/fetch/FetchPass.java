@@ -66,6 +66,9 @@ final class FetchPass {
    */
   private boolean urgent;
 
+  /** Whether the client memory admits records, or null until a partition has some. */
+  private @Nullable Boolean admitsRecords;
+
   FetchPass(
       PendingFetch fetch,
       FetchSession session,
@@ -359,6 +362,12 @@ final class FetchPass {
 
   /** Returns true if the response got nothing for the partition. */
   private boolean readRecords(SessionPartition partition, Replica replica) {
+    if (admitsRecords == null) {
+      admitsRecords = fetch.admitRecords();
+    }
+    if (!admitsRecords) {
+      return true;
+    }
     ReadableLog log = replica.getLog();
     int limitBytes = Math.min(partition.maxBytes, maxBytes - recordBytes);
     if (recordBytes > 0 && limitBytes <= 0) {

@@ -138,6 +138,11 @@ final class PendingFetch extends Deadlines.Entry {
     return storeWaiter;
   }
 
+  /** Returns whether the request may read records. One that has started disk reads never waits. */
+  boolean admitRecords() {
+    return hasStartedBacklogReads() || context.admitRecords(this::wakeUp);
+  }
+
   boolean hasStartedBacklogReads() {
     return lookups != null && lookups.hasStartedBacklogReads();
   }
@@ -289,6 +294,7 @@ final class PendingFetch extends Deadlines.Entry {
                 Errors.NONE,
                 session.id,
                 pass.listResultsByTopic());
+    context.recordFetchResponse(pass.getRecordBytes());
     if (pass.hasLargeBacklog()) {
       context.sendCompositeResponse(encoder);
     } else {

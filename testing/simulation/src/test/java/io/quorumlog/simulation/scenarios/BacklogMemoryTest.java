@@ -36,6 +36,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BacklogMemoryTest {
   private static final int LIMIT_BYTES = 256 << 10;
   private static final int CLIENT_MEMORY_BYTES = 4 << 20;
+  private static final int LARGE_BATCH_BYTES = 900_000;
 
   private final Simulator simulator = new Simulator(Long.getLong("scenario.seed", 1));
   private final ClusterBuilder builder =
@@ -161,26 +162,54 @@ class BacklogMemoryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory(boolean sharesClientId) {
+    List<SlowConsumer> consumers = startContendingConsumers(sharesClientId);
+
+    checkServedWithoutDisplacement(consumers);
+  }
+
   @Test
-  @ExpectedToFail("each first batch displaces an earlier response")
-  void servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory() {
-    builder.setting("log.read.cache.bytes", 4 << 20);
-    writeBacklog(1, 900_000);
-    cluster.getBroker(1).getMachine().setSendDelay(Duration.ofMillis(200));
+  void queuesSlightlyFasterConsumerThatJoinsContendingOnes() {
+    List<SlowConsumer> consumers = new ArrayList<>(startContendingConsumers(false));
+    consumers.add(new SlowConsumer("joiner", Duration.ofMillis(400)));
+    simulator.runFor(Duration.ofSeconds(5));
 
-    var fetches =
-        IntStream.range(0, 12)
-            .mapToObj(
-                _ ->
-                    startFetch(
-                        cluster.createClient(Duration.ofSeconds(10)), createFetch(0, LIMIT_BYTES)))
-            .toList();
+    checkServedWithoutDisplacement(consumers);
+  }
 
-    for (var fetch : fetches) {
-      var result = fetch.waitForResult().getResult().responses().getFirst().partitions().getFirst();
-      assertThat(result.records().sizeInBytes()).isGreaterThan(900_000);
-    }
-    assertThat(simulator.getEventCount("protocol.memory_limit")).isZero();
+  @Test
+  void servesContendingConsumersAfterOthersStopReading() {
+    List<SlowConsumer> consumers = startContendingConsumers(false);
+    consumers.subList(2, consumers.size()).forEach(consumer -> consumer.isFrozen = true);
+    simulator.runFor(Duration.ofSeconds(8));
+
+    checkServedWithoutDisplacement(consumers.subList(0, 2));
+    consumers.forEach(SlowConsumer::stop);
+  }
+
+  @Test
+  void neverDelaysFastConsumerBesideContendingOnes() {
+    List<SlowConsumer> consumers = startContendingConsumers(true);
+
+    fetchWithoutWaiting();
+
+    consumers.forEach(SlowConsumer::stop);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a fast consumer never waits, so its large responses displace the slow ones",
+      withExceptions = AssertionError.class)
+  void displacesNoContendingConsumerForFastOne() {
+    List<SlowConsumer> consumers = startContendingConsumers(false);
+    long displacementCount = simulator.getEventCount("protocol.memory_limit");
+
+    fetchWithoutWaiting();
+
+    consumers.forEach(SlowConsumer::stop);
+    assertThat(simulator.getEventCount("protocol.memory_limit")).isEqualTo(displacementCount);
   }
 
   @Test
@@ -286,6 +315,82 @@ class BacklogMemoryTest {
         .flatMap(topic -> topic.partitions().stream())
         .mapToInt(FetchResponse::recordsSize)
         .sum();
+  }
+
+  /** Fetches the first batch again and again, and reads each response after a delay. */
+  private final class SlowConsumer {
+    private final SimulatedClient client = cluster.createClient(Duration.ofSeconds(30));
+    private int batchCount;
+    private boolean isFrozen;
+    private boolean isStopped;
+
+    SlowConsumer(String clientId, Duration readDelay) {
+      client.setClientId(clientId);
+      sendFetch(readDelay);
+    }
+
+    void stop() {
+      isStopped = true;
+      client.resumeReading(1);
+    }
+
+    private void sendFetch(Duration readDelay) {
+      client.stopReading(1);
+      Runnable resumption =
+          () -> {
+            if (!isFrozen) {
+              client.resumeReading(1);
+            }
+          };
+      simulator.schedule(readDelay, resumption);
+      client.sendRequest(
+          1,
+          createFetch(0, LIMIT_BYTES).setMaxWaitMs(0),
+          12,
+          FetchResponseData.class,
+          outcome -> {
+            batchCount += outcome.isSuccess() && getRecordBytes(outcome) > 0 ? 1 : 0;
+            if (!isStopped) {
+              sendFetch(readDelay);
+            }
+          });
+    }
+  }
+
+  /** Starts several times as many consumers as fit into the client memory. */
+  private List<SlowConsumer> startContendingConsumers(boolean sharesClientId) {
+    builder.setting("log.read.cache.bytes", 4 << 20);
+    writeBacklog(1, LARGE_BATCH_BYTES);
+    List<SlowConsumer> consumers = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      consumers.add(
+          new SlowConsumer(sharesClientId ? "slow" : "slow-" + index, Duration.ofMillis(500)));
+      simulator.runFor(Duration.ofMillis(60));
+    }
+    simulator.runFor(Duration.ofSeconds(20));
+    return consumers;
+  }
+
+  /** Gets the first batch 40 times as a fast consumer, whose client id slow ones may share. */
+  private void fetchWithoutWaiting() {
+    SimulatedClient consumer = cluster.createClient(Duration.ofSeconds(10));
+    consumer.setClientId("slow");
+    for (int index = 0; index < 40; index++) {
+      var outcome = startFetch(consumer, createFetch(0, 1).setMaxWaitMs(0)).waitForResult();
+      assertThat(getRecordBytes(outcome)).isGreaterThan(LARGE_BATCH_BYTES);
+      simulator.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  private void checkServedWithoutDisplacement(List<SlowConsumer> consumers) {
+    long displacementCount = simulator.getEventCount("protocol.memory_limit");
+    consumers.forEach(consumer -> consumer.batchCount = 0);
+
+    simulator.runFor(Duration.ofSeconds(12));
+
+    consumers.forEach(SlowConsumer::stop);
+    assertThat(simulator.getEventCount("protocol.memory_limit")).isEqualTo(displacementCount);
+    assertThat(consumers).allSatisfy(consumer -> assertThat(consumer.batchCount).isGreaterThan(1));
   }
 
   private static int[] repeatSize(int count, int sizeBytes) {

@@ -10,6 +10,7 @@ import io.quorumlog.simulation.client.TransactionRequests;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.EndTxnRequestData;
@@ -152,6 +153,48 @@ class KafkaJsTransactionTest {
     assertThat(reader.getValues()).doesNotContain("aborted");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a late offset on a live connection equals the first of the next transaction",
+      withExceptions = AssertionError.class)
+  void commitsNoLateOffsetOfAbortedTransaction() {
+    scenario.startStoppedNodes();
+    scenario.waitUntilConverged();
+    String groupId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "group-" + index)
+            .filter(id -> scenario.cluster.getCoordinatorId(id) != coordinatorId)
+            .findFirst()
+            .orElseThrow();
+    int brokerId = scenario.cluster.getCoordinatorId(groupId);
+    TopicPartition otherPartition = scenario.cluster.createPartition("payments", List.of(brokerId));
+    scenario.<Long>callClient(callback -> client.createProducerId(brokerId, callback)).getResult();
+    addGroup(groupId);
+    scenario.network.delayConnections(
+        scenario.cluster.getClientMachine(), scenario.getMachine(brokerId), Duration.ofSeconds(3));
+    startOffsetCommit(brokerId, groupId, scenario.partition, 9);
+    scenario.runForMillis(1000);
+    endTransaction(false);
+    scenario.runForMillis(500);
+
+    addGroup(groupId);
+    startOffsetCommit(brokerId, groupId, otherPartition, 1).waitForResult().getResult();
+    endTransaction(true);
+    scenario.runForMillis(1000);
+
+    Outcome<Long> offset =
+        scenario.callClient(
+            callback -> requests.readStableOffset(brokerId, groupId, scenario.partition, callback));
+    assertThat(offset.getResult()).isNotEqualTo(9);
+  }
+
+  private void addGroup(String groupId) {
+    scenario
+        .<Boolean>callClient(
+            callback -> requests.addGroup(coordinatorId, producer, groupId, callback))
+        .getResult();
+  }
+
   private void addPartition(TopicPartition partition) {
     scenario
         .<Boolean>callClient(
@@ -216,30 +259,31 @@ class KafkaJsTransactionTest {
   }
 
   private Errors commitOffset(int brokerId, long offset) {
+    Outcome<TxnOffsetCommitResponseData> outcome =
+        startOffsetCommit(brokerId, KEY, scenario.partition, offset).waitForResult();
+    return outcome.isSuccess()
+        ? Errors.forCode(
+            outcome.getResult().topics().getFirst().partitions().getFirst().errorCode())
+        : outcome.error();
+  }
+
+  private Pending<Outcome<TxnOffsetCommitResponseData>> startOffsetCommit(
+      int brokerId, String groupId, TopicPartition partition, long offset) {
     var topic =
         new TxnOffsetCommitRequestTopic()
-            .setName(scenario.partition.topic())
+            .setName(partition.topic())
             .setPartitions(
                 List.of(new TxnOffsetCommitRequestPartition().setCommittedOffset(offset)));
     var request =
         new TxnOffsetCommitRequestData()
             .setTransactionalId(KEY)
-            .setGroupId(KEY)
+            .setGroupId(groupId)
             .setProducerId(producer.producerId())
             .setProducerEpoch(producer.epoch())
             .setTopics(List.of(topic));
-    Outcome<TxnOffsetCommitResponseData> outcome =
-        scenario.callClient(
-            callback ->
-                client.sendRequest(
-                    brokerId,
-                    request,
-                    KAFKAJS_VERSION,
-                    TxnOffsetCommitResponseData.class,
-                    callback));
-    return outcome.isSuccess()
-        ? Errors.forCode(
-            outcome.getResult().topics().getFirst().partitions().getFirst().errorCode())
-        : outcome.error();
+    return scenario.startOperation(
+        callback ->
+            client.sendRequest(
+                brokerId, request, KAFKAJS_VERSION, TxnOffsetCommitResponseData.class, callback));
   }
 }
