@@ -32,7 +32,9 @@ Real processes at 512 MiB, old and new at the same time on three shared cores, m
 
 | Consumers | Before | After |
 |---|---|---|
-| 8 of 7 MB at 10 MB/s | 0 records, 632 disconnections | 30, 22 disconnections |
+| 8 of 7 MB at 10 MB/s | 0 records, 482 disconnections | 36, 25 disconnections |
+| 36 of 1 kB records in librdkafka's default batches, at 1 MB/s | 32,670, and 15 consumers got none | 295,020, all consumers |
+| 8 of 7 MB, unthrottled, two runs | 279 and 305 | 301 and 312 |
 | The same at 50 MB/s, and at 1 MB/s for 70 s | 0 and 0 | 181 and 12, each consumer at least 1 |
 | The same at 5 MB/s; a live one of 2 MB | 0; 67 of 68 | 16; 69 of 70 |
 | 6 of tiered 5 MB at 3 MB/s | 0, and 675 MB downloaded | 20, and 190 MB |
@@ -45,7 +47,7 @@ Real processes at 512 MiB, old and new at the same time on three shared cores, m
 **Wrong guesses.** Eight unthrottled consumers stayed in the queue, and got 150 and 99 records instead of 183 and 238. A response that takes under 100 ms now ends its consumer's queueing.
 The first version doubled the age at every displacement, also below a known duration. A slightly faster newcomer then took the others for slow, and got 16 records where they got 0 to 5.
 
-**What remains.** Each consumer is disconnected a few times before it queues. Much faster consumers of large records still displace the slow ones, which can then get nothing, as in the last row. Protecting those is what delayed live consumers in both earlier fixes.
+**What remains.** Each consumer is disconnected a few times before it queues, which takes several durations of a response. In three 25 s runs on overloaded cores, one or two consumers had no record yet, and 8 at 1 MB/s had none. Much faster consumers of large records still displace the slow ones, which can then get nothing, as in the last row. Protecting those is what delayed live consumers in both earlier fixes.
 
 **Cost.** A queued consumer gets empty responses while it waits. Any other Fetch with records pays two calls, and a large response one set entry.
 
