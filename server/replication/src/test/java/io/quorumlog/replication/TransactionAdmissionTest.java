@@ -92,19 +92,17 @@ class TransactionAdmissionTest {
     LogStore followerStore = cluster.getBroker(2).store();
     int sequence = 0;
     int excessCount = 0;
-    Pending<Errors> append = startAppend(sequence);
-    while (!append.isDone()) {
-      answerVerification(Errors.NONE, sequence + 1);
-      if (append.waitForResult() != Errors.NONE) {
-        break;
-      }
+    Errors error;
+    while ((error = appendFirstBatch(sequence)) == Errors.NONE) {
       writeMarker(PRODUCER_ID, ++sequence, false);
+      // Aborts at a fixed distance would take no further memory.
+      writeOtherMarkers(sequence % 2);
+      assertThat(sequence).as("aborted transactions").isLessThan(20_000);
       excessCount += followerStore.isAcceptingTransactions() ? 0 : 1;
       assertThat(excessCount).as("transactions above the follower's limit").isLessThan(20);
-      append = startAppend(sequence);
     }
 
-    assertThat(append.waitForResult()).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(error).isEqualTo(Errors.POLICY_VIOLATION);
     assertThat(cluster.getBroker(1).store().isAcceptingTransactions())
         .as("the leader's own capacity")
         .isTrue();
@@ -442,6 +440,21 @@ class TransactionAdmissionTest {
                     }));
     cluster.runMillis(5);
     return append;
+  }
+
+  /** Repeats the batch for up to 1 s while it is throttled, as it is just below the limit. */
+  private Errors appendFirstBatch(int sequence) {
+    for (int retryCount = 0; ; retryCount++) {
+      Pending<Errors> append = startAppend(sequence);
+      if (!append.isDone()) {
+        answerVerification(Errors.NONE, sequence + 1);
+      }
+      Errors error = append.waitForResult();
+      if (error != Errors.NOT_ENOUGH_REPLICAS || retryCount == 10) {
+        return error;
+      }
+      cluster.runMillis(100);
+    }
   }
 
   private void writeOtherMarkers(int count) {
