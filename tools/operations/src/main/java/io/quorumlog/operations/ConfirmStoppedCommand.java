@@ -2,6 +2,7 @@ package io.quorumlog.operations;
 
 import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.metadata.BrokerConfigs;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -10,8 +11,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -27,9 +30,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "confirm-stopped",
     description =
-        "States that no fenced, unregistered or replaced process of these brokers runs, so that their partitions and deleted topics' names can go to other brokers. It is refused while a node or this command reaches the broker, or finds its process suspended. A process that is only cut off, or whose machine is suspended, may then acknowledge writes that are lost.")
+        "States that no fenced, unregistered or replaced process of these brokers runs, so that their partitions and deleted topics' names can go to other brokers. It is refused while a node or this command reaches the broker, or finds its process suspended. The command knows the address of an unregistered broker only from --dir. A process that is only cut off, or whose machine is suspended, may then acknowledge writes that are lost.")
 public final class ConfirmStoppedCommand implements Callable<Integer> {
   private static final int PROBE_TIMEOUT_MILLIS = 3000;
+
+  /** The admin client does not count the responses of TLS and SASL exchanges in the first. */
+  private static final Set<String> RESPONSE_METRIC_NAMES =
+      Set.of("response-total", "failed-authentication-total");
 
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
@@ -64,8 +71,21 @@ public final class ConfirmStoppedCommand implements Callable<Integer> {
     brokers.stream()
         .filter(broker -> !broker.isFenced())
         .forEach(broker -> skippedEndpoints.add(getEndpoint(broker)));
+    // The metadata has no address of an unregistered broker.
+    Map<Integer, Node> brokersById = new TreeMap<>();
+    for (NodeEntry broker : connection.listLocalBrokers()) {
+      brokersById.put(broker.id(), new Node(broker.id(), broker.host(), broker.port()));
+    }
+    brokers.forEach(broker -> brokersById.put(broker.id(), broker));
+    List<Integer> unknownIds =
+        brokerIds.stream().filter(brokerId -> !brokersById.containsKey(brokerId)).toList();
+    if (!unknownIds.isEmpty()) {
+      System.err.printf(
+          "Brokers %s are not registered, so this command cannot check whether they run.%n",
+          unknownIds);
+    }
     List<CompletableFuture<Optional<String>>> probes =
-        brokers.stream()
+        brokersById.values().stream()
             .filter(broker -> brokerIds.contains(broker.id()))
             .filter(broker -> !skippedEndpoints.contains(getEndpoint(broker)))
             .map(
@@ -128,7 +148,8 @@ public final class ConfirmStoppedCommand implements Callable<Integer> {
         return clusterId.equals(
             AdminCalls.getResult("describe the cluster", admin.describeCluster().clusterId()));
       } catch (StartupException _) {
-        // An isolated broker answers ApiVersions, but does not describe its cluster.
+        // An isolated broker answers ApiVersions, but does not describe its cluster, and may not
+        // know the current credentials.
         return hasReceivedResponse(admin);
       }
     } catch (StartupException _) {
@@ -141,7 +162,7 @@ public final class ConfirmStoppedCommand implements Callable<Integer> {
 
   private static boolean hasReceivedResponse(Admin admin) {
     return admin.metrics().values().stream()
-        .filter(metric -> metric.metricName().name().equals("response-total"))
+        .filter(metric -> RESPONSE_METRIC_NAMES.contains(metric.metricName().name()))
         .anyMatch(metric -> metric.metricValue() instanceof Double count && count > 0);
   }
 

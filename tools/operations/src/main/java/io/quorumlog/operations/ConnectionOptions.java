@@ -4,12 +4,15 @@ import io.quorumlog.common.Endpoint;
 import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.NodeSettings;
 import io.quorumlog.launcher.ClusterDirectory;
+import io.quorumlog.launcher.ClusterManifest.NodeEntry;
 import io.quorumlog.launcher.ClusterProcesses;
+import io.quorumlog.node.NodeRole;
 import io.quorumlog.node.config.PropertiesReader;
 import io.quorumlog.protocol.admin.AdminRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -42,6 +45,17 @@ public final class ConnectionOptions {
 
   public ClusterDirectory getDirectory() {
     return new ClusterDirectory(path);
+  }
+
+  /** Returns the brokers of {@link #getDirectory}, if the command finds its cluster there. */
+  List<NodeEntry> listLocalBrokers() {
+    if (readProperties().containsKey(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG)) {
+      return List.of();
+    }
+    ClusterDirectory directory = getDirectory();
+    return directory.readManifest().listNodes(NodeRole.BROKER).stream()
+        .flatMap(node -> directory.listMembers(node).stream())
+        .toList();
   }
 
   /** Returns a client for brokers that may be down at present. */
