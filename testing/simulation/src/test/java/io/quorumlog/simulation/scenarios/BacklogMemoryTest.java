@@ -213,6 +213,21 @@ class BacklogMemoryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a response above the client memory closes its connection, even as the only holder",
+      withExceptions = AssertionError.class)
+  void readsStoredBatchAboveClientMemory() {
+    writeBacklog(1, 1_500_000);
+    cluster.getBroker(1).getMachine().crash();
+    cluster.getBroker(1).setSetting("connections.max.memory.bytes", "1048576");
+    cluster.getBroker(1).start();
+    simulator.runFor(Duration.ofSeconds(2));
+    cluster.waitUntilConverged();
+
+    readBacklog(LIMIT_BYTES);
+  }
+
+  @Test
   void releasesBufferedResponseOfClientThatDisconnects() {
     writeBacklog(1, 100_000);
     SimulatedClient client = cluster.createClient(Duration.ofSeconds(1));
