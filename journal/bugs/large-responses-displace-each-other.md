@@ -47,7 +47,7 @@ Real processes at 512 MiB, old and new at the same time on three shared cores, m
 **Wrong guesses.** Eight unthrottled consumers stayed in the queue, and got 150 and 99 records instead of 183 and 238. A response that takes under 100 ms now ends its consumer's queueing.
 The first version doubled the age at every displacement, also below a known duration. A slightly faster newcomer then took the others for slow, and got 16 records where they got 0 to 5.
 
-**What remains.** Each consumer is disconnected a few times before it queues, which takes several durations of a response. In three 25 s runs on overloaded cores, one or two consumers had no record yet, and 8 at 1 MB/s had none. Much faster consumers of large records still displace the slow ones, which can then get nothing, as in the last row. Protecting those is what delayed live consumers in both earlier fixes.
+**What remains.** Each consumer is disconnected a few times before it queues, which takes several durations of a response. In four 25 s runs on overloaded cores, one to three consumers had no record yet, and 8 at 1 MB/s had none. Much faster consumers of large records still displace the slow ones, which can then get nothing, as in the last row. Protecting those is what delayed live consumers in both earlier fixes.
 
 **Cost.** A queued consumer gets empty responses while it waits. Any other Fetch with records pays two calls, and a large response one set entry.
 
