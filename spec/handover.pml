@@ -2,6 +2,7 @@
 // check: pass safety -DCOORDINATOR
 // check: pass safety -DCOPY
 // check: fail safety -DCOPY -DCOPY_IS_RESTART
+// check: fail safety -DCOPY -DRESTART_CLEARS_COPY
 // check: pass safety -DCOPY -DSAME_ADDRESS
 // check: fail safety -DCOPY -DSAME_ADDRESS -DPRESUMPTION_IS_PROOF
 // check: fail safety -DFENCING_IS_PROOF
@@ -21,6 +22,7 @@
  * Any link may be cut for any time, so a process applies metadata only when it chooses to. The min
  * ISR is 1, which permits the most commits. A process that is replaced on another machine keeps
  * running. With COPY its replacement has a copy of its disk, and inherits its membership unverified.
+ * A later power loss makes it unverified again, which counts only if it has not caught up since.
  * With SAME_ADDRESS the copy is presumed to be a restart. The operator's statements are true.
  *
  * Omitted: records, reassignments, pending ISR proposals (they only add members that a leader
@@ -47,6 +49,7 @@ byte epoch = 1, leaderId = 0, memberMask = ALL;
 byte unfencedMask = ALL, registeredMask = ALL, confirmedMask;
 bool isDetached, isDetachedAfterDeletion, isDeleted, isReleased;
 byte unverifiedMask;
+bool isCopyCleared;
 
 /* The members that an unregistration has removed since the last leader. */
 byte formerMask;
@@ -88,7 +91,7 @@ byte formerMask;
 
 #define IS_STALE_MEMBER(id) \
   (!HAS(PROOF_MASK & TRUSTED_MASK, id) || (replacedId == id && isDetachedAfterDeletion) || \
-   (HAS(unverifiedMask, id) && isDetached))
+   (HAS(unverifiedMask, id) && isDetached && !isCopyCleared))
 #define HAS_NO_STALE_PROCESS(id) (HAS(TRUSTED_MASK, id) && !(replacedId == id && isDetached))
 #define HAS_PROOF \
   (memberMask != 0 -> !ALL_BROKERS(IS_STALE_MEMBER) : ALL_BROKERS(HAS_NO_STALE_PROCESS))
@@ -146,6 +149,18 @@ proctype runBroker(byte id) {
   :: d_step { /* A restart on the same directory. */
        !HAS(runningMask, id) ->
        fenceBroker(id);
+#if defined(COPY) && !defined(SAME_ADDRESS)
+       if
+       :: replacedId == id && isDetached ->
+#ifdef RESTART_CLEARS_COPY
+          isCopyCleared = true;
+#else
+          isCopyCleared = isCopyCleared || !HAS(unverifiedMask & memberMask, id);
+#endif
+          unverifiedMask = (EXISTS -> memberMask & BIT(id) : unverifiedMask)
+       :: else
+       fi;
+#endif
        runningMask = runningMask | BIT(id);
        registeredMask = registeredMask | BIT(id);
 #ifndef PERMANENT_CONFIRMATION
@@ -184,6 +199,7 @@ proctype runBroker(byte id) {
        :: replacedId == id ->
           clearView(replacedView);
           isDetached = false;
+          isCopyCleared = false;
           isDetachedAfterDeletion = false
        :: else
        fi

@@ -71,6 +71,18 @@ final class HandoverEditor {
     }
   }
 
+  void clearKnownCopy(int brokerId) {
+    detachedProcesses.computeIfPresent(
+        brokerId,
+        (_, process) ->
+            new DetachedProcess(
+                process.endOffset(),
+                process.incarnationId(),
+                process.directoryId(),
+                process.internalEndpoint(),
+                /* hasKnownCopy= */ false));
+  }
+
   void presumeRestart(int brokerId) {
     if (!stoppedBrokerIds.contains(brokerId)) {
       presumedRestartOffsets.put(brokerId, endOffset);

@@ -60,7 +60,8 @@ public record Handovers(
    * The processes of one broker that lost their registrations without a proof that they had ended,
    * the last one by the entry that ends at {@code endOffset}. A field in which they differ is null.
    *
-   * @param hasKnownCopy whether a successor has reported that it runs on a copy of the directory
+   * @param hasKnownCopy whether a successor has reported that it runs on a copy of the directory,
+   *     and may have its membership of an ELR from that copy
    */
   public record DetachedProcess(
       long endOffset,

@@ -180,6 +180,8 @@ final class ImageEditor {
       case MetadataRecord.DetachOriginalProcess(int brokerId) ->
           editHandovers(FeatureLevels.DISK_FINGERPRINTS)
               .detachProcess(getBroker(brokerId), /* hasKnownCopy= */ true);
+      case MetadataRecord.ClearKnownCopy(int brokerId) ->
+          editHandovers(FeatureLevels.DISK_FINGERPRINTS).clearKnownCopy(brokerId);
       case MetadataRecord.EndDetachedProcess(int brokerId) ->
           editHandovers().endDetachedProcess(brokerId);
       case MetadataRecord.PresumeRestart(int brokerId) ->

@@ -149,6 +149,11 @@ public sealed interface MetadataRecord {
   @Since(9)
   record DetachOriginalProcess(int brokerId) implements MetadataRecord {}
 
+  /** Follows {@link DetachOriginalProcess} once no membership comes from the copied disk. */
+  @WireTag(96)
+  @Since(9)
+  record ClearKnownCopy(int brokerId) implements MetadataRecord {}
+
   /** Precedes a {@link RegisterBroker} that succeeds the broker's only detached process. */
   @WireTag(84)
   @Since(6)

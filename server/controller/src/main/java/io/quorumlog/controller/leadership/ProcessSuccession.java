@@ -9,6 +9,7 @@ import io.quorumlog.metadata.Handovers.DetachedProcess;
 import io.quorumlog.metadata.MetadataRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ final class ProcessSuccession {
                 && DiskCheck.hasRunOnThisDisk(detached.incarnationId(), request))) {
       records.add(new MetadataRecord.EndDetachedProcess(request.brokerId()));
       isRestartPresumed = !hasEnded(request, detached.incarnationId(), false);
+    } else if (detached != null
+        && detached.hasKnownCopy()
+        && !hasUnverifiedMembership(image, request.brokerId())) {
+      // This registration may make the broker unverified, but not because of that copy.
+      records.add(new MetadataRecord.ClearKnownCopy(request.brokerId()));
     }
     if (previous != null
         && !hasEnded(
@@ -62,6 +68,18 @@ final class ProcessSuccession {
       records.add(new MetadataRecord.PresumeRestart(request.brokerId()));
     }
     return records;
+  }
+
+  /** A copy is unverified in each ELR, also of a deleted topic, until it joins that ISR. */
+  private static boolean hasUnverifiedMembership(ClusterImage image, int brokerId) {
+    return image.listPartitionsOfBroker(brokerId).stream()
+            .map(partitionId -> Objects.requireNonNull(image.getPartition(partitionId)))
+            .anyMatch(
+                state ->
+                    (state.elrMask() & state.unverifiedMask() & state.getReplicaBit(brokerId)) != 0)
+        || image.getHandovers().reservationsByName().values().stream()
+            .flatMap(reservation -> reservation.conditions().stream())
+            .anyMatch(condition -> condition.unverifiedIds().contains(brokerId));
   }
 
   /**

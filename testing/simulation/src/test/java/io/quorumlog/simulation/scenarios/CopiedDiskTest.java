@@ -299,6 +299,27 @@ class CopiedDiskTest {
   }
 
   @Test
+  void needsNoConfirmationAfterPowerLossOfCopiesThatHaveCaughtUp() {
+    scenario.produceValues("first");
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      scenario.runForMillis(5000);
+      recovery.losePower(brokerId);
+      Copy.FILES.markDisk(scenario.getDisk(brokerId));
+      scenario.startBrokers(brokerId);
+      scenario.runForMillis(5000);
+      scenario.waitForIsr(1, 2, 3);
+      assertThat(scenario.cluster.getImage().getHandovers().hasKnownCopy(brokerId)).isTrue();
+    }
+    scenario.produceValues("second");
+    loseAllPower();
+
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold("first", "second");
+    assertThat(getUncleanLeaderEpoch()).isNotPositive();
+  }
+
+  @Test
   void needsNoConfirmationIfOneReplicaHasItsOriginalDisk() {
     scenario.produceValues("first");
     loseAllPower();
