@@ -3,7 +3,7 @@
 **Found by** a model-run test of real processes, in 2 of 2 runs of each form.
 
 **Symptom.** The controllers' data was lost, and both ISR members were on older copies of their disks. After the recovery the third, lagging replica was elected cleanly, and 100 of 300 acknowledged records were gone although the originals had survived.
-In a second form, a partition that waited for a confirmation of its copies was elected without one.
+In a second form, a partition that waited for a confirmation of its copies was elected without one. In a third, damage in their WALs had removed the ISR members' logs from the inventories, so they counted as empty and intact.
 
 **Cause.** An inventory does not show that its directory is an older copy. The plan took any undamaged ISR member as proof that the best log is complete, and made that log's broker a verified ELR member.
 The controller did find the copies at their registrations, but the election no longer depended on them. The plan also cleared the bits that made unconfirmed copies count.
@@ -16,5 +16,6 @@ A replica that was unverified stays so while its broker has a detached process.
 **Cost.** After a recovery, a replica from outside the last known ISR and ELR no longer leads alone, even with an equal log.
 
 **Limit.** A member whose log conflicts with the best one, as after diverged histories, cannot be a candidate. If only such members gave the proof, the best log is still elected on their inventories.
+In the third form the partition now waits, as a run of real processes showed, but `build` does not list it.
 
 **Tests.** `CopiedDiskTest.metadataRecoveryElectsNoLaggingReplicaOnEvidenceOfOlderCopies` and `metadataRecoveryDoesNotConfirmWaitingCopies`.
