@@ -49,7 +49,7 @@ public final class ClassicGroupApis {
   }
 
   public void joinGroup(JoinGroupRequestData request, RequestContext context) {
-    router.removePendingLeave(request.groupId(), request.memberId());
+    router.recordContact(request.groupId(), request.memberId());
     router.runGroupChange(request.groupId(), () -> applyJoin(request, context));
   }
 
@@ -77,7 +77,7 @@ public final class ClassicGroupApis {
   }
 
   public void handleHeartbeat(HeartbeatRequestData request, RequestContext context) {
-    router.removePendingLeave(request.groupId(), request.memberId());
+    router.recordContact(request.groupId(), request.memberId());
     if (request.groupId().isEmpty() || router.findShard(request.groupId()) != null) {
       router.runGroupChange(request.groupId(), () -> applyHeartbeat(request, context));
       return;

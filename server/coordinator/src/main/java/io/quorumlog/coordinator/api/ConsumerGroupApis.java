@@ -53,7 +53,7 @@ public final class ConsumerGroupApis {
   }
 
   public void handleHeartbeat(ConsumerGroupHeartbeatRequestData request, RequestContext context) {
-    router.removePendingLeave(request.groupId(), request.memberId());
+    router.recordContact(request.groupId(), request.memberId());
     Access access = context.getAccess();
     batches
         .worker()

@@ -15,6 +15,7 @@ import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -233,6 +234,11 @@ public final class ClassicGroup extends Group implements ClassicProtocolHandler 
   @Override
   protected void failParkedRequests(Errors error) {
     roster.getMembers().forEach(member -> member.failParkedRequests(error));
+  }
+
+  @Override
+  public Map<String, Long> collectLastContactNanos() {
+    return sessions.collectLastContactNanos();
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.quorumlog.protocol.RequestContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -291,6 +292,11 @@ public final class ConsumerGroup extends Group {
       }
     }
     return topicNames;
+  }
+
+  @Override
+  public Map<String, Long> collectLastContactNanos() {
+    return sessions.collectLastContactNanos();
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.quorumlog.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -53,6 +54,9 @@ public abstract class Group {
 
   /** Returns whether a member has {@code memberId} or {@code instanceId}. */
   public abstract boolean hasMember(String memberId, @Nullable String instanceId);
+
+  /** Returns the result of {@link MemberSessions#collectLastContactNanos}. */
+  public abstract Map<String, Long> collectLastContactNanos();
 
   /** A static member, which joined on a connection that was open at {@code joinConnectionNanos}. */
   public record InstanceOwner(String memberId, long joinConnectionNanos) {}

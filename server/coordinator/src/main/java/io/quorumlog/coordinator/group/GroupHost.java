@@ -12,6 +12,7 @@ import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.SliceScheduler;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader of an offsets partition provides to its groups. */
 public interface GroupHost {
@@ -55,11 +56,18 @@ public interface GroupHost {
    */
   void writeMembership(GroupRecord record, Consumer<Errors> callback);
 
-  /** Writes a record that no group's memory depends on. A failure closes nothing. */
-  void writeRecord(GroupRecord record, Consumer<Errors> callback);
+  /**
+   * Writes a record that no group's memory depends on. A failure closes nothing.
+   *
+   * @return false if the record was refused, and so is not in the log
+   */
+  boolean writeRecord(GroupRecord record, Consumer<Errors> callback);
 
   /** Returns the committed silence of a member, as {@link MemberSessions} describes it, or 0. */
   int getSilenceMillis(String groupId, String memberId);
+
+  /** Returns null unless the member's group is being restored after a revert on this leader. */
+  @Nullable Long findLastContactNanos(String groupId, String memberId);
 
   boolean hasCommittedOffsets(String groupId, PartitionSet partitions);
 

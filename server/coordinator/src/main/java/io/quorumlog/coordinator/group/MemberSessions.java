@@ -1,6 +1,7 @@
 package io.quorumlog.coordinator.group;
 
 import io.quorumlog.coordinator.state.GroupRecord;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +16,10 @@ import org.apache.kafka.common.protocol.Errors;
  * and its next request resets the record. A successor continues from the recorded duration. So only
  * time with a coordinator counts, and each change of coordinator forgets less than one interval of
  * it.
+ *
+ * <p>While the log refuses records, no removal can succeed, and members may be unable to reach the
+ * coordinator. A silence then stops at two thirds of the timeout. The last third, which is the
+ * longest recommended heartbeat interval, starts when the log accepts records again.
  */
 public final class MemberSessions {
   private static final long RECORD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -34,19 +39,30 @@ public final class MemberSessions {
     long getDeadlineNanos() {
       return lastContactNanos + timeoutNanos;
     }
+
+    long getMaxOutageSilenceNanos() {
+      return timeoutNanos - timeoutNanos / 3;
+    }
+
+    void limitSilence(long nowNanos, long maxSilenceNanos) {
+      lastContactNanos = Math.max(lastContactNanos, nowNanos - maxSilenceNanos);
+    }
   }
 
   public MemberSessions(Group group) {
     this.group = group;
   }
 
-  /** Continues the session of a stored member from its recorded silence. */
+  /** Continues the session of a stored member from its last contact or its recorded silence. */
   public void restoreSession(String memberId, long timeoutNanos) {
     long nowNanos = group.getNanos();
     int silenceMillis = group.host.getSilenceMillis(group.groupId, memberId);
     Session session = new Session();
     session.timeoutNanos = timeoutNanos;
-    session.lastContactNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(silenceMillis);
+    long silenceNanos = TimeUnit.MILLISECONDS.toNanos(silenceMillis);
+    Long contactNanos = group.host.findLastContactNanos(group.groupId, memberId);
+    session.lastContactNanos = contactNanos == null ? nowNanos - silenceNanos : contactNanos;
+    session.limitSilence(nowNanos, Math.max(silenceNanos, session.getMaxOutageSilenceNanos()));
     session.nextRecordNanos = nowNanos + RECORD_INTERVAL_NANOS;
     session.recorded = silenceMillis > 0;
     sessionsById.put(memberId, session);
@@ -74,6 +90,14 @@ public final class MemberSessions {
   /** Forgets a member. The record of its removal also removes its silence. */
   public void removeSession(String memberId) {
     sessionsById.remove(memberId);
+  }
+
+  /** Returns a new map by member id, without the members whose sessions are suspended. */
+  public Map<String, Long> collectLastContactNanos() {
+    Map<String, Long> nanosByMemberId = new HashMap<>();
+    sessionsById.forEach(
+        (memberId, session) -> nanosByMemberId.put(memberId, session.lastContactNanos));
+    return nanosByMemberId;
   }
 
   public boolean hasSession(String memberId) {
@@ -110,8 +134,12 @@ public final class MemberSessions {
     }
     if (!silencesMillis.isEmpty()) {
       writingSilence = true;
-      group.host.writeRecord(
-          new GroupRecord.SetSilences(group.groupId, silencesMillis), _ -> writingSilence = false);
+      var record = new GroupRecord.SetSilences(group.groupId, silencesMillis);
+      if (!group.host.writeRecord(record, _ -> writingSilence = false)) {
+        for (Session session : sessionsById.values()) {
+          session.limitSilence(nowNanos, session.getMaxOutageSilenceNanos());
+        }
+      }
     }
     group.scheduleDeadline(nextDeadlineNanos);
   }

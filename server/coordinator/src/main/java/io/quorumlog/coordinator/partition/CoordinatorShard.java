@@ -58,6 +58,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
   private final OffsetsLogTrimmer trimmer;
   private final GroupStore store;
   private final CommitOrder commitOrder;
+  private final LastContacts lastContacts;
   private final OffsetRetention retention;
   private final TransactionCoordinator transactions;
   private final TransactionalCommits transactionalCommits;
@@ -78,6 +79,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
       OffsetsLogReader reader,
       GroupStore store,
       CommitOrder commitOrder,
+      LastContacts lastContacts,
       Consumer<Errors> failureHandler) {
     this.environment = environment;
     this.replica = replica;
@@ -87,6 +89,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
     this.failureHandler = failureHandler;
     leaderEpoch = replica.getLeaderEpoch();
     this.commitOrder = commitOrder;
+    this.lastContacts = lastContacts;
     retention = new OffsetRetention(this, environment);
     transactions = new TransactionCoordinator(this, environment.transactions());
     transactionalCommits =
@@ -121,14 +124,17 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
       OffsetsLogReader reader,
       GroupStore store,
       CommitOrder commitOrder,
+      LastContacts lastContacts,
       Consumer<Errors> failureHandler) {
     CoordinatorShard shard =
-        new CoordinatorShard(environment, replica, reader, store, commitOrder, failureHandler);
+        new CoordinatorShard(
+            environment, replica, reader, store, commitOrder, lastContacts, failureHandler);
     for (StoredGroup stored : store.getGroups()) {
       if (stored.getMembership().hasMembers()) {
         shard.unrestoredGroupIds.add(stored.getGroupId());
       }
     }
+    lastContacts.retainGroups(shard.unrestoredGroupIds);
     shard.transactions.resumeTransactions();
     // A request restores its group at once. This starts the sessions of those that send none.
     environment
@@ -154,6 +160,7 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
   public @Nullable Group getGroup(String groupId) {
     if (!unrestoredGroupIds.isEmpty() && unrestoredGroupIds.remove(groupId)) {
       restoreGroup(groupId, Objects.requireNonNull(store.getGroup(groupId)).getMembership());
+      lastContacts.removeGroup(groupId);
     }
     return groupsById.get(groupId);
   }
@@ -330,8 +337,8 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
   }
 
   @Override
-  public void writeRecord(GroupRecord record, Consumer<Errors> callback) {
-    writer.writeRecord(record, callback);
+  public boolean writeRecord(GroupRecord record, Consumer<Errors> callback) {
+    return writer.writeRecord(record, callback);
   }
 
   @Override
@@ -427,6 +434,11 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
   }
 
   @Override
+  public @Nullable Long findLastContactNanos(String groupId, String memberId) {
+    return lastContacts.findContactNanos(groupId, memberId);
+  }
+
+  @Override
   public boolean hasCommittedOffsets(String groupId, PartitionSet partitions) {
     StoredGroup stored = store.getGroup(groupId);
     return stored == null ? partitions.isEmpty() : stored.hasOffsets(partitions);
@@ -500,6 +512,12 @@ public final class CoordinatorShard implements GroupHost, CommittedGroups, Trans
     if (!closed) {
       failureHandler.accept(Errors.COORDINATOR_NOT_AVAILABLE);
     }
+  }
+
+  /** Lets the next shard of this leader epoch continue the sessions. */
+  void saveLastContacts() {
+    groupsById.forEach(
+        (groupId, group) -> lastContacts.putGroup(groupId, group.collectLastContactNanos()));
   }
 
   /** Completes every parked request and pending write. */

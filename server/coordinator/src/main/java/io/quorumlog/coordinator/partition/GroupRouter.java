@@ -122,11 +122,11 @@ public final class GroupRouter {
     }
   }
 
-  /** A member that sends a further request has not left. */
-  public void removePendingLeave(String groupId, String memberId) {
-    PendingLeaves pendingLeaves = findPendingLeaves(groupId);
-    if (pendingLeaves != null) {
-      pendingLeaves.removeMember(groupId, memberId);
+  /** A member that sends a further request has not left and is not silent, even if it fails. */
+  public void recordContact(String groupId, String memberId) {
+    OffsetsPartition partition = findPartition(groupId);
+    if (partition != null) {
+      partition.recordContact(groupId, memberId);
     }
   }
 

@@ -37,6 +37,9 @@ final class OffsetsPartition implements Replica.Listener {
   /** Has the lifetime of {@link #commitOrder}: a member may have returned to another leader. */
   private final PendingLeaves pendingLeaves = new PendingLeaves(this::findStoredGroup);
 
+  /** Outlives shards, but not the leader epoch. */
+  private final LastContacts lastContacts = new LastContacts();
+
   private int lastLedEpoch;
   private long formerLeadershipEndNanos = Long.MIN_VALUE;
   private long chargedBytes;
@@ -69,6 +72,11 @@ final class OffsetsPartition implements Replica.Listener {
 
   @Nullable PendingLeaves findPendingLeaves() {
     return replica.isLeader() ? pendingLeaves : null;
+  }
+
+  void recordContact(String groupId, String memberId) {
+    pendingLeaves.removeMember(groupId, memberId);
+    lastContacts.recordContact(groupId, memberId, environment.loop().getNanos());
   }
 
   @Nullable CoordinatorShard getShard() {
@@ -161,6 +169,9 @@ final class OffsetsPartition implements Replica.Listener {
     if (subscription == null) {
       return;
     }
+    if (!replica.isLeader() || replica.getLeaderEpoch() != lastLedEpoch) {
+      lastContacts.clear();
+    }
     updateCommitOrder();
     reader.applyCommittedRecords();
     GroupStore store = reader.getStore();
@@ -236,6 +247,7 @@ final class OffsetsPartition implements Replica.Listener {
               reader,
               store,
               Objects.requireNonNull(commitOrder),
+              lastContacts,
               this::handleMembershipWriteFailure);
     } else if (environment.logLimits().salvagedLogs().contains(logStart) && !reader.isStopped()) {
       startSalvage();
@@ -292,6 +304,9 @@ final class OffsetsPartition implements Replica.Listener {
         error,
         reader.getAppliedOffset(),
         replica.getLog().getEndOffset());
+    if (shard != null && shard.isCurrent()) {
+      shard.saveLastContacts();
+    }
     closeShard(error);
     followReplica();
   }
