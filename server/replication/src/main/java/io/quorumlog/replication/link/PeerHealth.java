@@ -1,5 +1,6 @@
 package io.quorumlog.replication.link;
 
+import java.util.function.BooleanSupplier;
 import io.quorumlog.common.AdaptiveTimeout;
 import io.quorumlog.common.DelayHistory;
 import io.quorumlog.controllerclient.message.Observation;
@@ -22,6 +23,9 @@ public final class PeerHealth {
   /** The time that a peer gets to receive, check and sync one byte: 10 MB/s. */
   private static final long TIMEOUT_NANOS_PER_BYTE = 100;
 
+  /** With the keep-alive and monitor intervals, this ends a deposed leader's role within 2 s. */
+  private static final long MAX_SILENCE_WITHOUT_QUORUM_NANOS = TimeUnit.MILLISECONDS.toNanos(1400);
+
   private enum State {
     RESPONSIVE,
     /** The peer does not sync what it is sent, or has no link. */
@@ -33,6 +37,7 @@ public final class PeerHealth {
   private final EventLoop loop;
   private final PauseAwareClock clock;
   private final ReplicationConfig config;
+  private final BooleanSupplier reachesQuorum;
   private final Peers peers;
   private final Peer peer;
 
@@ -60,6 +65,7 @@ public final class PeerHealth {
     this.loop = environment.loop();
     this.clock = environment.clock();
     this.config = environment.config();
+    this.reachesQuorum = environment.session()::isQuorumReachable;
     this.peers = peers;
     this.peer = peer;
     // The peer may not know yet that it shares a partition with this broker.
@@ -128,6 +134,18 @@ public final class PeerHealth {
                 DelayHistory.TIMEOUT_PER_DELAY * peers.getMedianDelayNanos())
             + link.getUnackedBytes() * TIMEOUT_NANOS_PER_BYTE;
     return Math.min(timeoutNanos, Math.max(minNanos, peers.getMaxLagNanos()));
+  }
+
+  /**
+   * Returns how long the peer confirms this broker's leaderships without an answer. That is the
+   * stall timeout, but bounded while no controller quorum could report a successor.
+   */
+  public long getConfirmationTimeoutNanos() {
+    return reachesQuorum.getAsBoolean()
+        ? getStallTimeoutNanos()
+        : Math.min(
+            getStallTimeoutNanos(),
+            Math.max(config.stallTimeoutNanos(), MAX_SILENCE_WITHOUT_QUORUM_NANOS));
   }
 
   /** Returns the setup timeout, extended by as much as the stall timeout is. */
@@ -243,7 +261,7 @@ public final class PeerHealth {
   }
 
   private State computeState() {
-    if (getSilenceNanos() > getStallTimeoutNanos() + config.getKeepAliveIntervalNanos()) {
+    if (getSilenceNanos() > getConfirmationTimeoutNanos() + config.getKeepAliveIntervalNanos()) {
       return State.SILENT;
     }
     PeerLink link = peer.getLink();

@@ -149,7 +149,7 @@ final class FollowerProgress implements Follower, PeerReplica {
         && (isFollowing()
             || !environment
                 .clock()
-                .hasElapsed(lastFollowingNanos, peer.getHealth().getStallTimeoutNanos()));
+                .hasElapsed(lastFollowingNanos, peer.getHealth().getConfirmationTimeoutNanos()));
   }
 
   /** Returns whether the follower may be merely slow, so that writes may as well wait for it. */

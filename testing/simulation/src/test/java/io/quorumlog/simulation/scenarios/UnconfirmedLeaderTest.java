@@ -45,6 +45,23 @@ class UnconfirmedLeaderTest {
     assertKeepsNoClient(scenario.client);
   }
 
+  /** Each cut raises the stall timeout of the peers beyond it. */
+  @Test
+  void refusesEmptyFetchWithinTwoSecondsOfEachRepeatedCut() {
+    scenario.getControllerMachines().forEach(SimulatedMachine::crash);
+    for (int cutIndex = 0; cutIndex < 5; cutIndex++) {
+      scenario.produceValues("before-cut-" + cutIndex);
+      cutOffBrokers(1);
+      scenario.runForMillis(2_000);
+
+      assertThat(fetchRecords(cutIndex + 1).error())
+          .as("cut %d", cutIndex)
+          .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+      scenario.network.heal();
+      scenario.runForMillis(1_500);
+    }
+  }
+
   /** KafkaJS fails a whole Metadata or Fetch response, and librdkafka stops reading its backlog. */
   @ParameterizedTest
   @ValueSource(strings = {"", "librdkafka"})
