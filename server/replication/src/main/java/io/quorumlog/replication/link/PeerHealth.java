@@ -1,6 +1,5 @@
 package io.quorumlog.replication.link;
 
-import java.util.function.BooleanSupplier;
 import io.quorumlog.common.AdaptiveTimeout;
 import io.quorumlog.common.DelayHistory;
 import io.quorumlog.controllerclient.message.Observation;
@@ -10,6 +9,7 @@ import io.quorumlog.replication.ReplicationEnvironment;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.PauseAwareClock;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
