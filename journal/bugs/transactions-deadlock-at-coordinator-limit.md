@@ -12,17 +12,28 @@
 | Half, and it fails at once | 46 commits, 1 timeout |
 | A fifth, it fails at once, and a waiting transaction is not verified for partitions that it already has | Chosen. It then leaves the throttle's queue. 80 commits, no timeout |
 
-**Fix.** `TransactionQueue` orders the transactions with more than 16 participants by their arrival at the reserve. Smaller ones do not queue, and have the last 2% to themselves. One that alone exceeds 95% of the capacity fails.
-At first that bound was the first entry's 98%: beside one small open transaction, an oversized one then waited just below it until its timeout.
+**Fix.** `TransactionQueue` orders the transactions with more than 16 participants by their arrival at the reserve. Smaller ones do not queue, and have the last 2% to themselves. One that alone exceeds the limit fails.
+At first that bound was the first entry's 98% of the capacity: beside one small open transaction, an oversized one then waited just below it until its timeout.
 
 The whole test committed 217 transactions without a timeout, and 100 producers of 300 partitions committed 1,310. The small producer kept about a quarter to a third of its rate.
 
-**Cost.** Above four fifths of the capacity, large transactions that would have fitted now wait, up to 2 s for each idle predecessor. Clients repeat refused batches more often. The largest transaction is 5% smaller.
+A model-run test of that fix found a regression and a gap:
+
+| Find | Cause | Repair |
+|---|---|---|
+| 160 producers that fit into 92% of the memory, and commit only once all have flushed, all timed out | The reserve was the last fifth of the limit. Each first entry then waited for the later ones, which waited 2 s for it | The reserve lies above the limit, so a load that fits never starts the queue. If another load has started it, all that fits is admitted after 1 s without progress |
+| Transactions that flush before they send their offsets still deadlocked | They had left the queue, and returned to its end for their group | A transaction's first group does not queue |
+
+No rule within the limit can serve both loads: until a transaction ends, one that needs all of the memory looks like one that needs more.
+
+**Cost.** In an overload, open transactions take up to a quarter more than their limit, which is under 2% of the heap. Clients repeat refused batches more often.
 
 **Open.**
 
-- An oversized transaction is recognized only when it reaches the bound, and its abort takes 48 bytes in each partition that it has written. A producer that repeats one of 13,000 partitions had no timeout, but still filled the limit on aborted transactions in four attempts.
-- Each coordinating broker has its own queue. If their first transactions together need more than the reserve, they still wait until a timeout. In the simulator, two of 240 partitions stop at 217 each, and commit on one coordinator.
-- The others keep what they took before the reserve. So on one coordinator, two of 350 partitions stop at 256 and 177, although either fits alone.
+- An oversized transaction is recognized only when it reaches the bound, and its abort takes [memory](aborted-transactions-fill-their-limit.md) in each partition that it has written.
+- The queue can be too slow for the timeout, because an idle first entry keeps its position for 2 s. 100 producers of 300 partitions that pause for 3 s before they commit had 107 commits and 55 timeouts on one coordinator.
+  On three cores of an overloaded machine, the first test had 27 commits and 17 timeouts in 75 s before the repair, and 24 and 25 after it, in one run each.
+- Each coordinating broker has its own queue. If their first transactions together need more than the reserve, they still wait until a timeout. In the simulator, two of 300 partitions stop at 267 each, and commit on one coordinator.
+- The others keep what they took before the reserve. So on one coordinator, two of 420 partitions stop, although either fits alone.
 
 **Tests.** `TransactionMemoryLimitTest`, and `LargeTransactionsTest` with those two expected failures.

@@ -18,6 +18,9 @@ class TransactionMemoryLimitTest {
   private static final int CLIENT_COUNT = 6;
   private static final int PARTICIPANT_COUNT = 45;
 
+  /** So many in each client's transaction take over nine tenths of the limit. */
+  private static final int FITTING_PARTICIPANT_COUNT = 29;
+
   private final CoordinatorFixture fixture = new CoordinatorFixture(1, Map.of());
 
   /** The participant count of each open transaction. */
@@ -42,6 +45,51 @@ class TransactionMemoryLimitTest {
     }
 
     assertThat(countsByClient.values()).isEmpty();
+  }
+
+  @Test
+  void admitsAtOnceAllThatFitTheLimit() {
+    startClients();
+    for (int round = 0; round < FITTING_PARTICIPANT_COUNT; round++) {
+      addParticipantToEach();
+    }
+
+    assertThat(countsByClient.values()).containsOnly(FITTING_PARTICIPANT_COUNT);
+  }
+
+  @Test
+  void admitsAllThatFitTheLimitWhileTheQueueIsStalled() {
+    TransactionClient burst = startClient("burst");
+    startClients();
+    for (int round = 0; round < FITTING_PARTICIPANT_COUNT - 3; round++) {
+      addParticipantToEach();
+    }
+    for (int index = 0; index < 40; index++) {
+      assertThat(burst.addGroup("group-" + index)).isEqualTo(Errors.NONE);
+    }
+    addParticipantToEach();
+    assertThat(burst.endTransaction(true)).isEqualTo(Errors.NONE);
+    fixture.runForMillis(1100);
+
+    TransactionClient last = List.copyOf(countsByClient.keySet()).getLast();
+    assertThat(countsByClient).containsEntry(last, FITTING_PARTICIPANT_COUNT - 3);
+    assertThat(last.addGroup("another")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void admitsFirstGroupOfTransactionBehindWaitingOnes() {
+    fixture.createTopic("wide", 20);
+    TransactionClient flushed = startClient("flushed");
+    for (int index = 0; index < 20; index++) {
+      assertThat(flushed.addPartitions("wide", index)).containsExactly(Errors.NONE);
+    }
+    startClients();
+    for (int round = 0; round < 100; round++) {
+      addParticipantToEach();
+    }
+
+    assertThat(flushed.addGroup()).isEqualTo(Errors.NONE);
+    assertThat(flushed.addGroup("second")).isEqualTo(GroupMemory.EXHAUSTED);
   }
 
   @Test

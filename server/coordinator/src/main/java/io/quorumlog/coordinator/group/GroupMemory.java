@@ -2,6 +2,7 @@ package io.quorumlog.coordinator.group;
 
 import io.quorumlog.common.LogThrottle;
 import io.quorumlog.coordinator.state.HeapSizes;
+import io.quorumlog.coordinator.state.Participants;
 import io.quorumlog.coordinator.state.StoredTransaction;
 import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.runtime.EventLoop;
@@ -162,17 +163,18 @@ public final class GroupMemory {
   /**
    * Decides whether a transaction may add participants, and reports a refusal.
    *
-   * @param next the transaction with those participants, which take {@code growthBytes}
+   * @param next the transaction with the {@code added} participants, which take {@code growthBytes}
    * @return {@link #EXHAUSTED} if it must wait, and POLICY_VIOLATION if it would not fit even after
    *     the end of all other transactions
    */
-  public Errors admitParticipants(StoredTransaction next, long growthBytes) {
+  public Errors admitParticipants(StoredTransaction next, Participants added, long growthBytes) {
     String transactionalId = next.transactionalId();
     long freeBytes = computeFreeTransactionBytes(Priority.STORED);
+    freeBytes += TransactionQueue.computeOverdraftBytes(freeBytes + openTransactionBytes);
     int participantCount = next.participants().countParticipants();
-    boolean isSmall = participantCount <= TransactionQueue.MAX_SMALL_PARTICIPANT_COUNT;
+    boolean isSmall = isSmall(next);
     if (!isSmall && HeapSizes.estimateTransaction(next) > computeMaxTransactionBytes()) {
-      transactionQueue.removeTransaction(transactionalId);
+      dequeueTransaction(next);
       runtime.countEvent("coordinator.transaction_memory_exhausted");
       if (logThrottle.tryAcquire(loop.getNanos())) {
         LOG.warn(
@@ -183,7 +185,10 @@ public final class GroupMemory {
       }
       return Errors.POLICY_VIOLATION;
     }
-    if (isSmall
+    // A transaction usually adds its only group last, and ends right afterwards.
+    boolean addsFirstGroup =
+        added.partitions().isEmpty() && next.participants().groupIds().size() == 1;
+    if ((isSmall || addsFirstGroup)
         ? growthBytes <= Math.max(0, freeBytes)
         : transactionQueue.admitGrowth(
             transactionalId,
@@ -197,13 +202,22 @@ public final class GroupMemory {
   }
 
   /** Takes a transaction that adds no further participants out of the {@link TransactionQueue}. */
-  public void dequeueTransaction(String transactionalId) {
-    transactionQueue.removeTransaction(transactionalId);
+  public void dequeueTransaction(StoredTransaction transaction) {
+    if (!isSmall(transaction)
+        || transactionQueue.containsTransaction(transaction.transactionalId())) {
+      transactionQueue.removeTransaction(transaction.transactionalId(), loop.getNanos());
+    }
   }
 
-  /** Returns whether the transaction waits for others in the {@link TransactionQueue}. */
-  public boolean isTransactionWaiting(String transactionalId) {
-    return transactionQueue.isWaiting(transactionalId, loop.getNanos());
+  private static boolean isSmall(StoredTransaction transaction) {
+    return transaction.participants().countParticipants()
+        <= TransactionQueue.MAX_SMALL_PARTICIPANT_COUNT;
+  }
+
+  /** Returns false if the transaction waits for others in the {@link TransactionQueue}. */
+  public boolean admitVerification(String transactionalId) {
+    transactionQueue.recordVerification(transactionalId, loop.getNanos());
+    return !transactionQueue.isWaiting(transactionalId, loop.getNanos());
   }
 
   private long computeFreeTransactionBytes(Priority priority) {
@@ -216,8 +230,7 @@ public final class GroupMemory {
   private long computeMaxTransactionBytes() {
     long limitBytes = runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
     long idleBytes = transactionBytes - openTransactionBytes;
-    return TransactionQueue.computeMaxTransactionBytes(
-        Math.max(0, limitBytes / 2 - idleBytes) + Priority.STORED.computeMarginBytes(limitBytes));
+    return Math.max(0, limitBytes / 2 - idleBytes) + Priority.STORED.computeMarginBytes(limitBytes);
   }
 
   private void reportTransactionRefusal(String transactionalId, long growthBytes) {

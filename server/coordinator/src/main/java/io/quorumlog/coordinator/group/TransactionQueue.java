@@ -11,9 +11,10 @@ import java.util.concurrent.TimeUnit;
  * Decides which of a broker's large transactions may add participants while their memory is short.
  * A waiting transaction keeps its participants, so if all waited, none would end.
  *
- * <p>A transaction joins the queue when it would leave less than a fifth of the capacity free. The
- * first in the queue may use that reserve, and each further one must leave more free than its
- * predecessor, up to half of the capacity. Small transactions do not queue.
+ * <p>The capacity is the limit plus a reserve, which is a fifth of it. The queue starts only when a
+ * transaction would exceed the limit. The first in the queue may use the reserve, and each further
+ * one must leave more free than its predecessor, up to half of the capacity. While the queue makes
+ * no progress, whatever fits the limit is admitted. Small transactions do not queue.
  */
 final class TransactionQueue {
   /** The most participants that a small transaction has. */
@@ -22,7 +23,8 @@ final class TransactionQueue {
   /** The share of the capacity that must stay free, by the number of preceding transactions. */
   private static final int[] RESERVE_PERCENTS = {2, 20, 25, 30, 35, 40, 45, 50};
 
-  private static final int MAX_TRANSACTION_PERCENT = 95;
+  /** After this time without progress, the first transactions may be waiting for the later ones. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Exceeds the longest retry backoff of clients with default settings. */
   private static final long EXPIRATION_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -33,12 +35,12 @@ final class TransactionQueue {
   /** The entries, except the first, whose last request was refused. */
   private final Set<String> waitingIds = new HashSet<>();
 
-  /**
-   * Returns the most that one transaction may take of {@code capacityBytes}. It is less than the
-   * first in the queue may use, so that it fails rather than waits while small ones are open.
-   */
-  static long computeMaxTransactionBytes(long capacityBytes) {
-    return capacityBytes / 100 * MAX_TRANSACTION_PERCENT;
+  /** When the first entry has last grown, an admitted one was verified, or a large one ended. */
+  private long lastProgressNanos;
+
+  /** Returns the reserve above {@code limitBytes}, which open transactions use or may use. */
+  static long computeOverdraftBytes(long limitBytes) {
+    return Math.max(0, limitBytes) * RESERVE_PERCENTS[1] / (100 - RESERVE_PERCENTS[1]);
   }
 
   /**
@@ -47,17 +49,30 @@ final class TransactionQueue {
    */
   boolean admitGrowth(String transactionalId, long freeBytes, long capacityBytes, long nowNanos) {
     int rank = findRank(transactionalId, nowNanos);
+    if (nowNanos - lastProgressNanos >= STALL_NANOS) {
+      rank = Math.min(rank, 1);
+    }
     if (lastRequestNanosById.containsKey(transactionalId)
         || freeBytes < computeReserveBytes(capacityBytes, Math.max(1, rank))) {
       lastRequestNanosById.put(transactionalId, nowNanos);
     }
     boolean isAdmitted = freeBytes >= computeReserveBytes(capacityBytes, rank);
+    if (isAdmitted && rank == 0) {
+      lastProgressNanos = nowNanos;
+    }
     if (isAdmitted || rank == 0) {
       waitingIds.remove(transactionalId);
     } else {
       waitingIds.add(transactionalId);
     }
     return isAdmitted;
+  }
+
+  /** An admitted entry that is still writing, perhaps behind a leader's throttle, is no stall. */
+  void recordVerification(String transactionalId, long nowNanos) {
+    if (containsTransaction(transactionalId) && !waitingIds.contains(transactionalId)) {
+      lastProgressNanos = nowNanos;
+    }
   }
 
   /** Returns whether the transaction waits for others in the queue. */
@@ -67,7 +82,13 @@ final class TransactionQueue {
             < EXPIRATION_NANOS;
   }
 
-  void removeTransaction(String transactionalId) {
+  boolean containsTransaction(String transactionalId) {
+    return lastRequestNanosById.containsKey(transactionalId);
+  }
+
+  /** Removes a large transaction that adds no further participants. */
+  void removeTransaction(String transactionalId, long nowNanos) {
+    lastProgressNanos = nowNanos;
     lastRequestNanosById.remove(transactionalId);
     waitingIds.remove(transactionalId);
   }

@@ -105,7 +105,7 @@ final class ActiveTransaction {
       scheduleTimeout(environment.loop().getNanos());
     } else if (next.phase() != Phase.ONGOING) {
       cancelTimer();
-      environment.memory().dequeueTransaction(next.transactionalId());
+      environment.memory().dequeueTransaction(next);
     }
   }
 

@@ -159,9 +159,9 @@ public final class TransactionCoordinator {
     } else if (isOngoing && missing.isEmpty()) {
       // A transaction that cannot end yet must not occupy the leaders' TransactionThrottle.
       request.answer(
-          environment.memory().isTransactionWaiting(claim.transactionalId())
-              ? Result.ofError(GroupMemory.EXHAUSTED)
-              : Result.ofState(state));
+          environment.memory().admitVerification(claim.transactionalId())
+              ? Result.ofState(state)
+              : Result.ofError(GroupMemory.EXHAUSTED));
     } else if (!claim.addsParticipant()) {
       request.answer(Result.ofError(Errors.INVALID_TXN_STATE));
     } else if (state.phase() == Phase.PREPARED) {
@@ -514,7 +514,8 @@ public final class TransactionCoordinator {
       } else if (next.participants().groupIds().size() > MAX_GROUP_COUNT) {
         error = Errors.POLICY_VIOLATION;
       } else {
-        error = environment.memory().admitParticipants(next, computeGrowthBytes(state, next));
+        error =
+            environment.memory().admitParticipants(next, missing, computeGrowthBytes(state, next));
       }
       if (error != Errors.NONE) {
         reportError(error);

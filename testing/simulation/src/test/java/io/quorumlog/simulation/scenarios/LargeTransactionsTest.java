@@ -16,14 +16,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Two transactions grow at the same rate. Each broker has memory for about 440 participants. */
+/**
+ * Two transactions grow at the same rate. Each broker has memory for about 440 participants, and a
+ * reserve for 110.
+ */
 class LargeTransactionsTest {
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(10);
 
   private final Scenario scenario =
       new Scenario(
           Scenario.createBuilder().brokerCount(3).setting("offsets.topic.num.partitions", 3));
-  private final List<TopicPartition> partitions = scenario.cluster.createTopic("wide", 350, 1);
+  private final List<TopicPartition> partitions = scenario.cluster.createTopic("wide", 420, 1);
 
   private final class Transaction {
     private final TransactionRequests requests;
@@ -87,7 +90,7 @@ class LargeTransactionsTest {
 
   @Test
   void commitsBothOnOneCoordinator() {
-    commitConcurrently(1, 240);
+    commitConcurrently(1, 300);
   }
 
   @Test
@@ -95,7 +98,7 @@ class LargeTransactionsTest {
       value = "each is the first in its coordinator's queue, and waits for the other's memory",
       withExceptions = AssertionError.class)
   void commitsBothOnDifferentCoordinators() {
-    commitConcurrently(2, 240);
+    commitConcurrently(2, 300);
   }
 
   @Test
@@ -103,7 +106,7 @@ class LargeTransactionsTest {
       value = "the second keeps two fifths of the memory, which the first needs",
       withExceptions = AssertionError.class)
   void commitsBothOnOneCoordinatorIfEachNeedsMostOfItsMemory() {
-    commitConcurrently(1, 350);
+    commitConcurrently(1, 420);
   }
 
   private void commitConcurrently(int secondCoordinatorId, int partitionCount) {
