@@ -156,3 +156,6 @@ Of 300 new seeds at 1126c1ea2, `bin/simulate --seed 52027` failed. A broker regi
 That is open: `RecoveryProgressTest.electsIntactDisksThatWereFullAndLostPowerJustAfterTheirRegistration`. Excusing the missing entry would also excuse a returned disk with its copy's fingerprint. Reserving space for the file would avoid both, and was not tried.
 
 The aiokafka driver's [commit before its close](bugs/aiokafka-close-hangs-after-coordinator-move.md) leaves `PlannedChangesTest` as strict. No assertion or timeout changed, and a failure of that commit fails the driver. Only the client's own last commit is no longer needed.
+
+4c13c341 makes that test **slightly weaker**. Its list of errors was wrong for KafkaJS, but it now permits four pairs of request and error for all clients, of which one was seen. By reading, such an answer still fails it for the clients with `NO_REBALANCE`,
+and a refused last commit fails the comparison of the committed offsets. It goes unnoticed for KafkaJS and Sarama, because the metric does not name the client.
