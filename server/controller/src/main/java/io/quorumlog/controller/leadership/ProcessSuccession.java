@@ -7,6 +7,7 @@ import io.quorumlog.metadata.BrokerRegistration;
 import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.Handovers.DetachedProcess;
 import io.quorumlog.metadata.MetadataRecord;
+import io.quorumlog.metadata.PartitionState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -70,13 +71,22 @@ final class ProcessSuccession {
     return records;
   }
 
-  /** A copy is unverified in each ELR, also of a deleted topic, until it joins that ISR. */
+  /**
+   * A copy is unverified in each ELR, also of a deleted topic, until it joins that ISR. While its
+   * broker runs on another disk, the partition keeps that membership for the copy's return.
+   */
   private static boolean hasUnverifiedMembership(ClusterImage image, int brokerId) {
     return image.listPartitionsOfBroker(brokerId).stream()
-            .map(partitionId -> Objects.requireNonNull(image.getPartition(partitionId)))
             .anyMatch(
-                state ->
-                    (state.elrMask() & state.unverifiedMask() & state.getReplicaBit(brokerId)) != 0)
+                partitionId -> {
+                  PartitionState state = Objects.requireNonNull(image.getPartition(partitionId));
+                  long replicaBit = state.getReplicaBit(brokerId);
+                  return (state.elrMask() & state.unverifiedMask() & replicaBit) != 0
+                      || image
+                          .getRecoveryStates()
+                          .getHistory(partitionId)
+                          .hasReplacedDisk(brokerId);
+                })
         || image.getHandovers().reservationsByName().values().stream()
             .flatMap(reservation -> reservation.conditions().stream())
             .anyMatch(condition -> condition.unverifiedIds().contains(brokerId));

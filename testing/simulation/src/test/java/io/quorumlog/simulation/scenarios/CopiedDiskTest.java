@@ -320,6 +320,28 @@ class CopiedDiskTest {
   }
 
   @Test
+  void electsNoCopyThatReturnsAfterStartOnEmptyDirectory() {
+    List<SimulatedDisk.Snapshot> originals = restoreRecentImages(Copy.VOLUME, List.of("second"));
+    scenario.assertStaysLeaderless();
+    SimulatedDisk disk = scenario.getDisk(1);
+    recovery.losePower(1);
+    SimulatedDisk.Snapshot copy = disk.takeSnapshot();
+    disk.wipe();
+    scenario.startBrokers(1);
+    recovery.waitUntilServingClients(1);
+    recovery.losePower(1);
+
+    disk.restoreSnapshot(copy);
+    Copy.VOLUME.markDisk(disk);
+    scenario.startBrokers(1);
+    recovery.waitUntilServingClients(1);
+
+    scenario.assertStaysLeaderless();
+    restoreOriginals(originals);
+    scenario.assertReplicasHold("first", "second");
+  }
+
+  @Test
   void needsNoConfirmationIfOneReplicaHasItsOriginalDisk() {
     scenario.produceValues("first");
     loseAllPower();
