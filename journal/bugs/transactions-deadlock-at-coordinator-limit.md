@@ -17,12 +17,13 @@ At first that bound was the first entry's 98% of the capacity: beside one small 
 
 The whole test committed 217 transactions without a timeout, and 100 producers of 300 partitions committed 1,310. The small producer kept about a quarter to a third of its rate.
 
-A model-run test of that fix found a regression and a gap:
+A model-run test of that fix found a regression and a gap, and a test of their repair another regression:
 
 | Find | Cause | Repair |
 |---|---|---|
 | 160 producers that fit into 92% of the memory, and commit only once all have flushed, all timed out | The reserve was the last fifth of the limit. Each first entry then waited for the later ones, which waited 2 s for it | The reserve lies above the limit, so a load that fits never starts the queue. If another load has started it, all that fits is admitted after 1 s without progress |
 | Transactions that flush before they send their offsets still deadlocked | They had left the queue, and returned to its end for their group | A transaction's first group does not queue |
+| With that reserve, and groups at 60% of their memory, 51 and 67 of 80 producers timed out | The reserve counted against the groups, so its holder could not send its offsets | Stored groups may grow as far as the open transactions may. That load then committed all 160 transactions in one run |
 
 No rule within the limit can serve both loads: until a transaction ends, one that needs all of the memory looks like one that needs more.
 

@@ -52,7 +52,7 @@ final class CoordinatorFixture {
   final MetadataLoader metadata;
   final UUID topicId;
   final NodeRuntime runtime;
-  private final EventLoop loop;
+  final EventLoop loop;
   private final Settings settings;
   private final UUID offsetsTopicId;
   private final Map<Integer, GroupCoordinator> coordinators = new TreeMap<>();

@@ -3,6 +3,7 @@ package io.quorumlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.coordinator.group.GroupMemory;
+import io.quorumlog.replication.GroupCapacity;
 import io.quorumlog.runtime.MemoryBudget;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -92,6 +93,24 @@ class TransactionMemoryLimitTest {
     assertThat(flushed.addGroup("second")).isEqualTo(GroupMemory.EXHAUSTED);
   }
 
+  /** The holder of the reserve must be able to send its offsets, or it cannot end. */
+  @Test
+  void admitsGrowthOfStoredGroupWhileTransactionsUseTheReserve() {
+    long limitBytes = fixture.runtime.getMemoryBudget().getLimitBytes(MemoryBudget.Pool.GROUPS);
+    long storedLimitBytes = limitBytes * 9 / 8;
+    long groupBytes = limitBytes * 3 / 4;
+    long openBytes = (storedLimitBytes - groupBytes) * 6 / 5;
+    var memory = new GroupMemory(fixture.runtime, fixture.loop);
+    memory.addUsage(groupBytes);
+    memory.addTransactionUsage(openBytes, openBytes);
+
+    assertThat(admitStoredGrowth(memory, limitBytes / 100)).isTrue();
+    assertThat(admitStoredGrowth(memory, limitBytes / 20)).isFalse();
+    memory.addTransactionUsage(-openBytes, -openBytes);
+    assertThat(admitStoredGrowth(memory, storedLimitBytes - groupBytes)).isTrue();
+    assertThat(admitStoredGrowth(memory, storedLimitBytes - groupBytes + 100)).isFalse();
+  }
+
   @Test
   void commitsSmallTransactionWhileLargeOnesWait() {
     TransactionClient small = startClient("small");
@@ -135,6 +154,11 @@ class TransactionMemoryLimitTest {
 
     assertThat(error).isEqualTo(Errors.POLICY_VIOLATION);
     assertThat(partitionCount).isGreaterThan(210);
+  }
+
+  private static boolean admitStoredGrowth(GroupMemory memory, long growthBytes) {
+    return memory.admitGrowth(
+        "group", growthBytes, GroupMemory.Priority.STORED, 0, GroupCapacity.AVAILABLE);
   }
 
   private TransactionClient startClient(String transactionalId) {

@@ -88,6 +88,12 @@ public final class GroupMemory {
       // One large group must not use up the reserve of all others.
       marginBytes = 0;
     }
+    if (priority == Priority.STORED) {
+      // The transactions that use their reserve end only after their groups have taken the offsets.
+      marginBytes +=
+          TransactionQueue.computeOverdraftBytes(
+              openTransactionBytes + Math.min(0, computeFreeTransactionBytes(priority)));
+    }
     if (growthBytes <= 0 || usedBytes + growthBytes <= limitBytes + marginBytes) {
       return true;
     }
