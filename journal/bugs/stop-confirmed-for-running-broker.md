@@ -21,4 +21,6 @@ that needs the address in the metadata, and so a new format (`refusesConfirmatio
 No rule can refuse the first two. The command and all nodes receive the same from them as from a machine without power, for which the statement must be accepted. Nor can the broker refuse writes when it runs on:
 it sees what it sees in a controller outage, in which it must serve, and [a lease would depend on clocks](../handover.md#options). `partition.recovery.wait.ms` makes the same statement by a timer, and is off by default.
 
+A model-run test found that an explicit `--dir` was ignored beside bootstrap servers. It is now used. **Open, and not attempted:** a broker at its `max.connections` accepts and closes, like a proxy without a target, and so counts as stopped.
+
 **Tests.** `HandoverTest.refusesConfirmationWhileControllerHearsFencedBroker` and `refusesConfirmationWhilePeerHearsFencedBroker`; `RecoverCommandTest.refusesConfirmationOfBrokerThatAnswersClients`, `ConfirmStoppedTest` and `SecuredConfirmationTest`.

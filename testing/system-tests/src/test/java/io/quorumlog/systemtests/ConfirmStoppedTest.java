@@ -41,6 +41,13 @@ class ConfirmStoppedTest {
   }
 
   @Test
+  void refusesConfirmationIfDirectoryAndServerAreGiven() throws Exception {
+    Commands.runQuorumlog(
+            "confirm-stopped", "--dir", cluster.getDirectory().path(), "--bootstrap-server", getServer(), 3)
+        .assertFailsWith("broker 3 is not stopped", "as if suspended");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "the metadata has no address of an unregistered broker",
       withExceptions = AssertionError.class)

@@ -24,6 +24,8 @@ import picocli.CommandLine.Option;
 
 /** The options with which a command finds a running cluster and authenticates to it. */
 public final class ConnectionOptions {
+  private static final String DEFAULT_DIRECTORY = "cluster-data";
+
   @Option(
       names = "--bootstrap-server",
       paramLabel = "HOST:PORT",
@@ -34,8 +36,8 @@ public final class ConnectionOptions {
       names = "--dir",
       paramLabel = "DIR",
       description =
-          "A directory of 'cluster start', in place of --bootstrap-server (default: ${DEFAULT-VALUE}).")
-  private Path path = Path.of("cluster-data");
+          "A directory of 'cluster start', in place of --bootstrap-server (default: " + DEFAULT_DIRECTORY + ").")
+  private @Nullable Path path;
 
   @Option(
       names = "--command-config",
@@ -44,12 +46,12 @@ public final class ConnectionOptions {
   private @Nullable Path commandConfigFile;
 
   public ClusterDirectory getDirectory() {
-    return new ClusterDirectory(path);
+    return new ClusterDirectory(path == null ? Path.of(DEFAULT_DIRECTORY) : path);
   }
 
-  /** Returns the brokers of {@link #getDirectory}, if the command finds its cluster there. */
+  /** Returns the brokers of {@link #getDirectory}, if it was given or names the cluster. */
   List<NodeEntry> listLocalBrokers() {
-    if (readProperties().containsKey(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG)) {
+    if (path == null && readProperties().containsKey(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG)) {
       return List.of();
     }
     ClusterDirectory directory = getDirectory();
