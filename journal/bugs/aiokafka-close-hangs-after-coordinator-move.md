@@ -19,4 +19,6 @@ The broker cannot avoid it by another answer: each retriable error and a closed 
 
 With the additional election, the test passed five runs on overloaded cores, and in a sixth it saw the unlisted error `OffsetCommit ILLEGAL_GENERATION`. A build that logged each such answer had one in about 50 rounds of elections, with up to seven KafkaJS members:
 one of those sent generation 13 to a group at generation 14. KafkaJS rejoins when it gets NOT_COORDINATOR, and a handler that is still running commits with the former generation. Kafka refuses a former generation with the same code.
-The test now lists that code and REBALANCE_IN_PROGRESS for heartbeats and commits. A wrong answer of this kind still fails it, because it makes a member rejoin that must keep its first assignment. KafkaJS and Sarama are exempt from that check.
+
+Permitting that code for all clients was tried first. Two model-run reviews found that weaker, because the error metrics name no client, and not every member's rejoin is checked.
+So KafkaJS now runs against its own cluster, in which heartbeats and commits may get ILLEGAL_GENERATION. The list of all other clients is unchanged.

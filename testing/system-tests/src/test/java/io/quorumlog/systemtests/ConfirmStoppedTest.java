@@ -43,7 +43,12 @@ class ConfirmStoppedTest {
   @Test
   void refusesConfirmationIfDirectoryAndServerAreGiven() throws Exception {
     Commands.runQuorumlog(
-            "confirm-stopped", "--dir", cluster.getDirectory().path(), "--bootstrap-server", getServer(), 3)
+            "confirm-stopped",
+            "--dir",
+            cluster.getDirectory().path(),
+            "--bootstrap-server",
+            getServer(),
+            3)
         .assertFailsWith("broker 3 is not stopped", "as if suspended");
   }
 

@@ -36,7 +36,9 @@ public final class ConnectionOptions {
       names = "--dir",
       paramLabel = "DIR",
       description =
-          "A directory of 'cluster start', in place of --bootstrap-server (default: " + DEFAULT_DIRECTORY + ").")
+          "A directory of 'cluster start', in place of --bootstrap-server (default: "
+              + DEFAULT_DIRECTORY
+              + ").")
   private @Nullable Path path;
 
   @Option(

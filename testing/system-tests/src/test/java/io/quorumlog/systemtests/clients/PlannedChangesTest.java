@@ -20,9 +20,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /**
- * All clients run at once while preferred elections move every partition leader and every
+ * The clients run at once while preferred elections move every partition leader and every
  * coordinator around the brokers. Then each reads a compacted topic. No node fails, so the brokers
  * must give only Kafka's errors, and close only the connections that docs/compatibility.md lists.
+ * The error metrics name no client, so KafkaJS, which may get one more error, has its own cluster.
  */
 class PlannedChangesTest {
   private static final int BROKER_COUNT = 3;
@@ -61,12 +62,13 @@ class PlannedChangesTest {
               "(AddPartitionsToTxn|AddOffsetsToTxn) CONCURRENT_TRANSACTIONS",
               "OffsetFetch UNSTABLE_OFFSET_COMMIT",
               "JoinGroup MEMBER_ID_REQUIRED",
-              // KafkaJS rejoins at a coordinator move while its handlers still send requests. Other
-              // clients rejoin at these errors, which the promise NO_REBALANCE detects.
-              "(Heartbeat|OffsetCommit) (ILLEGAL_GENERATION|REBALANCE_IN_PROGRESS)",
               // A broker has yet to apply a topic's creation.
               "\\w+ UNKNOWN_TOPIC_OR_PARTITION",
               "(Metadata LEADER_NOT_AVAILABLE|ElectLeaders ELECTION_NOT_NEEDED)"));
+
+  /** KafkaJS rejoins at a coordinator move while its handlers still use the former generation. */
+  private static final Pattern EXPECTED_KAFKAJS_ERROR =
+      Pattern.compile(EXPECTED_ERROR.pattern() + "|(Heartbeat|OffsetCommit) ILLEGAL_GENERATION");
 
   private static final Pattern EXPECTED_CLOSE_REASON =
       Pattern.compile(".*(on a newer connection|may wait for a former group coordinator).*");
@@ -78,51 +80,74 @@ class PlannedChangesTest {
   private static final Pattern CLOSE_LINE =
       Pattern.compile("Closing the connection of client \\S+: (.*)");
 
-  private static final WorkloadRunner RUNNER = new WorkloadRunner();
-  private static final WorkloadRunner READERS = new WorkloadRunner();
-  private static final Set<String> ERRORS = new TreeSet<>();
+  /** The workloads of one cluster, and the errors that its brokers have sent. */
+  private record ClusterRun(WorkloadRunner runner, WorkloadRunner readers, Set<String> errors) {
+    ClusterRun() {
+      this(new WorkloadRunner(), new WorkloadRunner(), new TreeSet<>());
+    }
+  }
+
+  private static final ClusterRun MAIN_RUN = new ClusterRun();
+  private static final ClusterRun KAFKAJS_RUN = new ClusterRun();
   private static final Set<String> EVENTS = new TreeSet<>();
   private static final Set<String> CLOSE_REASONS = new TreeSet<>();
 
   @BeforeAll
-  static void runAllClientsThroughElections() throws Exception {
+  static void runMostClientsThroughElections() throws Exception {
+    runClientsThroughElections(MAIN_RUN);
+  }
+
+  @BeforeAll
+  static void runKafkaJsThroughElections() throws Exception {
+    if (Driver.KAFKAJS.isAvailable()) {
+      runClientsThroughElections(KAFKAJS_RUN);
+    }
+  }
+
+  private static ClusterRun getRun(Profile profile) {
+    return profile.driver() == Driver.KAFKAJS ? KAFKAJS_RUN : MAIN_RUN;
+  }
+
+  private static void runClientsThroughElections(ClusterRun run) throws Exception {
     Map<String, String> settings =
         Map.of(
             "offsets.topic.num.partitions", "6",
             "log.retention.check.interval.ms", "200",
             "log.checkpoint.interval.ms", "200");
     try (TemporaryCluster cluster = TemporaryCluster.start(1, BROKER_COUNT, settings);
-        RUNNER;
-        READERS) {
+        WorkloadRunner runner = run.runner();
+        WorkloadRunner readers = run.readers()) {
       List<Profile> profiles =
-          PROFILES.stream().filter(profile -> profile.driver().isAvailable()).toList();
+          PROFILES.stream()
+              .filter(profile -> getRun(profile).equals(run) && profile.driver().isAvailable())
+              .toList();
       for (Profile profile : profiles) {
-        RUNNER.addWorkload(
+        runner.addWorkload(
             profile.name(),
             new ClientPair(cluster, profile, cluster.getBootstrapServers(), List.of()));
         if (TRANSACTIONAL_PROFILES.contains(profile)) {
           String name = profile.name() + "-transactions";
-          RUNNER.addWorkload(
+          runner.addWorkload(
               name,
               new SlowTransactions(
                   cluster, name, profile.driver(), profile.listProducerSettings()));
         }
       }
       CompactedTopicReader.writeTopics(cluster, profiles);
-      RUNNER.waitForProgress();
+      runner.waitForProgress();
       for (int round = 0; round < BROKER_COUNT; round++) {
         Topics.rotateLeaders(cluster);
-        RUNNER.waitForProgress();
+        runner.waitForProgress();
       }
-      RUNNER.verifyResults();
+      runner.verifyResults();
 
       for (Profile profile : profiles) {
-        READERS.addWorkload(profile.name(), new CompactedTopicReader(cluster, profile));
+        readers.addWorkload(profile.name(), new CompactedTopicReader(cluster, profile));
       }
-      READERS.waitForProgress();
-      READERS.verifyResults();
+      readers.waitForProgress();
+      readers.verifyResults();
       for (int brokerId = 1; brokerId <= BROKER_COUNT; brokerId++) {
-        collectResponses(cluster, brokerId);
+        collectResponses(cluster, brokerId, run.errors());
       }
     }
   }
@@ -131,28 +156,29 @@ class PlannedChangesTest {
   @FieldSource("PROFILES")
   void deliversEveryRecord(Profile profile) throws Throwable {
     profile.driver().skipTestUnlessAvailable();
-    RUNNER.requireSuccess(profile.name());
+    getRun(profile).runner().requireSuccess(profile.name());
   }
 
   @ParameterizedTest
   @FieldSource("TRANSACTIONAL_PROFILES")
   void commitsEverySlowTransaction(Profile profile) throws Throwable {
     profile.driver().skipTestUnlessAvailable();
-    RUNNER.requireSuccess(profile.name() + "-transactions");
+    getRun(profile).runner().requireSuccess(profile.name() + "-transactions");
   }
 
   @ParameterizedTest
   @FieldSource("PROFILES")
   void readsCompactedTopic(Profile profile) throws Throwable {
     profile.driver().skipTestUnlessAvailable();
-    READERS.requireSuccess(profile.name());
+    getRun(profile).readers().requireSuccess(profile.name());
   }
 
   @Test
   void sendsOnlyExpectedErrors() {
-    assertThat(ERRORS)
+    assertThat(MAIN_RUN.errors())
         .contains("Produce NOT_LEADER_OR_FOLLOWER", "Heartbeat NOT_COORDINATOR")
         .allMatch(EXPECTED_ERROR.asMatchPredicate());
+    assertThat(KAFKAJS_RUN.errors()).allMatch(EXPECTED_KAFKAJS_ERROR.asMatchPredicate());
   }
 
   @Test
@@ -161,12 +187,13 @@ class PlannedChangesTest {
     assertThat(CLOSE_REASONS).allMatch(EXPECTED_CLOSE_REASON.asMatchPredicate());
   }
 
-  private static void collectResponses(TemporaryCluster cluster, int brokerId) throws Exception {
+  private static void collectResponses(TemporaryCluster cluster, int brokerId, Set<String> errors)
+      throws Exception {
     String metrics = NodeHttp.fetchText(cluster, brokerId, "/metrics");
     ERROR_METRIC
         .matcher(metrics)
         .results()
-        .forEach(match -> ERRORS.add(match.group(1) + " " + match.group(2)));
+        .forEach(match -> errors.add(match.group(1) + " " + match.group(2)));
     EVENT_METRIC.matcher(metrics).results().forEach(match -> EVENTS.add(match.group(1)));
     CLOSE_LINE
         .matcher(Files.readString(cluster.getDirectory().getLogFile(brokerId)))
