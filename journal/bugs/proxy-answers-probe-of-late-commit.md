@@ -15,10 +15,10 @@
 | Close, unless the client may have a pool and the commit is plain progress | Built |
 
 **Fix.** A commit that may have overtaken its own committer loses its connection again, for every named client but librdkafka. That of an unnamed client does if it lowers an offset, changes only its metadata, follows a pending commit,
-or uses a connection that is older than the group's last rewind or than a coordinator change. This is decided after the probe, so it covers a commit that arrives during the wait. Once a committer has returned to an older connection, its newer ones are suspect too.
+or uses a connection that is older than its partition's last rewind or than a coordinator change. This is decided after the probe, so it covers a commit that arrives during the wait. Once a committer has returned to an older connection, its newer ones are suspect too.
 
 **What remains.** An unnamed client stores 20, times out with 30, and stores 25. Behind a proxy, the late 30 is exactly what a pool sends as its next commit, so it is stored. No rule can accept one and refuse the other. The offset is one that this client has asked to commit.
 
-**Cost.** A pool's rewind can fail, and so can the first commit of each pooled connection after a rewind or a coordinator change. In 0.8.0 they did too. A non-member's commit looks up each stored offset once more.
+**Cost.** A pool's rewind or change of only the metadata can fail. So can each pooled connection's next commit of [that partition](rewind-fails-commits-of-other-partitions.md), and its first after a coordinator change. In 0.8.0 they did too. A non-member's commit looks up each stored offset once more.
 
 **Tests.** The cases of `CommitOrderTest` that end in `BehindProxy`. `dropsHigherOvertakenCommitOfUnnamedClientBehindProxy` is expected to fail.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorumlog.common.FeatureLevels;
 import io.quorumlog.metadata.MetadataRecord;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
@@ -329,16 +330,73 @@ class CommitOrderTest {
     }
   }
 
+  @Test
+  void acceptsProgressOfPoolAfterRewindOfAnotherPartition() {
+    long[] connections = startPoolAtOffset(20);
+    assertThat(commitOffset(connections[1], 0, 5)).isTrue();
+
+    for (int index = 0; index < 4; index++) {
+      assertThat(commitOffset(connections[index % 2], 1, 21 + index)).isTrue();
+    }
+    sendLateCommitThroughProxy(connections[0], 30);
+
+    assertThat(client.readOffset(0)).isEqualTo(5);
+    assertThat(client.readOffset(1)).isEqualTo(24);
+  }
+
+  @Test
+  void keepsUnchangedOffsetOfRewindOfSeveralPartitionsBehindProxy() {
+    long[] connections = startPoolAtOffset(20);
+    client.startCommit(Map.of(0, 20L, 1, 5L), "").waitForResponse();
+
+    sendLateCommitThroughProxy(connections[0], 30);
+
+    assertThat(client.readOffset(0)).isEqualTo(20);
+    assertThat(client.readOffset(1)).isEqualTo(5);
+  }
+
+  @Test
+  void acceptsRewindOfPoolOnlyOnLastOrNewConnection() {
+    long[] connections = startPoolAtOffset(20);
+
+    assertThat(commitOffset(connections[0], 0, 10)).isFalse();
+    assertThat(client.readOffset(0)).isEqualTo(20);
+    assertThat(commitOffset(connections[1], 0, 10)).isTrue();
+    assertThat(commitOffset(openConnection(), 0, 5)).isTrue();
+    assertThat(client.readOffset(0)).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the commit looks like a late one whose probe a proxy answers",
+      withExceptions = AssertionError.class)
+  void acceptsRewindOfPoolOnOlderConnection() {
+    checkAcceptedOnOlderConnectionOfPool(10, "");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the commit looks like a late one whose probe a proxy answers",
+      withExceptions = AssertionError.class)
+  void acceptsNewMetadataOfPoolOnOlderConnection() {
+    checkAcceptedOnOlderConnectionOfPool(20, "changed");
+  }
+
   @ParameterizedTest
-  @CsvSource({"false, 30", "true, 25"})
+  @CsvSource({
+    "'', 25, false, 30",
+    "'', 25, true, 25",
+    "librdkafka, 10, false, 30",
+    "librdkafka, 10, true, 10"
+  })
   void confirmedCommitPrecedesCommitThatArrivesDuringItsProbe(
-      boolean isLaterCommitRefused, long expectedOffset) {
-    fixture.clientSoftwareName = "";
+      String softwareName, long delayedOffset, boolean isLaterCommitRefused, long expectedOffset) {
+    fixture.clientSoftwareName = softwareName;
     long oldConnection = openConnection();
     long newConnection = openConnection();
     assertThat(commitOffset(newConnection, 0, 20)).isTrue();
     fixture.connectionOpenNanos = oldConnection;
-    var delayed = client.startCommit(0, 25, "");
+    var delayed = client.startCommit(0, delayedOffset, "");
     fixture.runForMillis(300 + Call.PROBE_MILLIS / 4);
 
     fixture.partition.belowMinIsr = isLaterCommitRefused;
@@ -458,6 +516,29 @@ class CommitOrderTest {
 
     assertThat(deletion.isCompleted()).isTrue();
     assertThat(client.readOffset(0)).isEqualTo(-1);
+  }
+
+  private void checkAcceptedOnOlderConnectionOfPool(long offset, String metadata) {
+    fixture.connectionOpenNanos = startPoolAtOffset(20)[0];
+
+    var call = client.startCommit(0, offset, metadata);
+    fixture.runForMillis(1000);
+
+    assertThat(call.isConnected()).isTrue();
+    assertThat(client.readOffset(0)).isEqualTo(offset);
+    assertThat(client.fetchOffset(0).metadata()).isEqualTo(metadata);
+  }
+
+  /** Returns two connections of an unnamed client. The newer has committed partitions 0 and 1. */
+  private long[] startPoolAtOffset(long offset) {
+    fixture.clientSoftwareName = "";
+    long firstConnection = openConnection();
+    commitOffset(firstConnection, 0, 0);
+    commitOffset(firstConnection, 1, 0);
+    long[] connections = {openConnection(), openConnection()};
+    commitOffset(connections[1], 0, offset);
+    commitOffset(connections[1], 1, offset);
+    return connections;
   }
 
   /** Commits 20, then 30, which times out, and then 25. Returns the stored offset. */

@@ -6,6 +6,7 @@ import io.quorumlog.protocol.ApiBinding;
 import io.quorumlog.protocol.KafkaUuids;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -196,18 +197,25 @@ final class GroupClient {
   }
 
   Call<OffsetCommitResponseData> startCommit(int partitionIndex, long offset, String metadata) {
+    return startCommit(Map.of(partitionIndex, offset), metadata);
+  }
+
+  Call<OffsetCommitResponseData> startCommit(
+      Map<Integer, Long> offsetsByPartition, String metadata) {
     var topic =
         new OffsetCommitRequestTopic()
             .setName(CoordinatorFixture.TOPIC)
             .setTopicId(KafkaUuids.convertToKafka(fixture.topicId));
-    topic
-        .partitions()
-        .add(
-            new OffsetCommitRequestPartition()
-                .setPartitionIndex(partitionIndex)
-                .setCommittedOffset(offset)
-                .setCommittedLeaderEpoch(7)
-                .setCommittedMetadata(metadata));
+    offsetsByPartition.forEach(
+        (partitionIndex, offset) ->
+            topic
+                .partitions()
+                .add(
+                    new OffsetCommitRequestPartition()
+                        .setPartitionIndex(partitionIndex)
+                        .setCommittedOffset(offset)
+                        .setCommittedLeaderEpoch(7)
+                        .setCommittedMetadata(metadata)));
     return sendRequest(
         new OffsetCommitRequestData()
             .setGroupId(groupId)

@@ -4,6 +4,8 @@ import io.quorumlog.coordinator.state.CommittedOffset;
 import io.quorumlog.coordinator.state.GroupRecord;
 import io.quorumlog.coordinator.state.StoredGroup;
 import io.quorumlog.coordinator.state.TopicOffsets;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -108,8 +110,11 @@ public final class CommitOrder {
     /** When the last commit arrived, in a transaction or not. */
     long lastArrivalNanos;
 
-    /** When a non-member's commit that was no progress last arrived, or may have. */
-    long lastRewindNanos = Long.MIN_VALUE;
+    /** When each partition was last in a non-member's commit with a row that was no progress. */
+    final Map<UUID, Int2LongMap> rewindNanosByTopic = new HashMap<>();
+
+    /** The latest time at which an earlier coordinator may have stored such a commit. */
+    long unknownRewindNanos = Long.MIN_VALUE;
 
     int pruneThresholdCount = MIN_PRUNED_COMMITTER_COUNT;
     int pendingCount;
@@ -126,6 +131,27 @@ public final class CommitOrder {
       boolean hasPool = !source.committer.isMember && precedesReplacedCommit(last.source);
       return source.connectionOpenNanos
           < (hasPool ? last.arrivalNanos : last.source.connectionOpenNanos);
+    }
+
+    boolean precedesRewind(Source source, TopicOffsets topic, int rowIndex) {
+      Int2LongMap rewinds = rewindNanosByTopic.get(topic.topicId());
+      long rewindNanos =
+          rewinds == null
+              ? Long.MIN_VALUE
+              : rewinds.getOrDefault(topic.partitionIndexes()[rowIndex], Long.MIN_VALUE);
+      return source.connectionOpenNanos < Math.max(rewindNanos, unknownRewindNanos);
+    }
+
+    /** Covers all rows, since one that looks like progress may rewind from a timed-out commit. */
+    void recordRewind(GroupRecord.CommitOffsets commit, long arrivalNanos) {
+      for (TopicOffsets topic : commit.topics()) {
+        Int2LongMap rewinds =
+            rewindNanosByTopic.computeIfAbsent(
+                topic.topicId(), _ -> new Int2LongOpenHashMap(topic.partitionIndexes().length));
+        for (int partitionIndex : topic.partitionIndexes()) {
+          rewinds.put(partitionIndex, arrivalNanos);
+        }
+      }
     }
 
     private boolean precedesReplacedCommit(Source source) {
@@ -167,7 +193,7 @@ public final class CommitOrder {
           if (sources.mayPrecedeOwnCommit(source, last)) {
             boolean mayBePending = !last.applied && !last.isRefused;
             if (mayBePending
-                || source.connectionOpenNanos < sources.lastRewindNanos
+                || sources.precedesRewind(source, topic, rowIndex)
                 || !isProgress(commit.groupId(), topic, rowIndex)) {
               return Conflict.OWN_REVERSAL;
             }
@@ -241,6 +267,7 @@ public final class CommitOrder {
   Consumer<Errors> startCommit(GroupRecord.CommitOffsets commit, Source source) {
     GroupSources sources = startWrite(commit.groupId());
     var accepted = new AcceptedCommit(source, clock.getAsLong());
+    boolean isRewind = false;
     for (TopicOffsets topic : commit.topics()) {
       int[] partitionIndexes = topic.partitionIndexes();
       Int2ObjectMap<AcceptedCommit> lastCommits =
@@ -253,16 +280,19 @@ public final class CommitOrder {
             continue;
           }
           sources.unknownConnectionNanos = Math.max(sources.unknownConnectionNanos, takeoverNanos);
-          sources.lastRewindNanos = Math.max(sources.lastRewindNanos, takeoverNanos);
+          sources.unknownRewindNanos = takeoverNanos;
         } else if (!replaced.source.committer.equals(source.committer)
             || replaced.source.connectionOpenNanos > source.connectionOpenNanos) {
           sources.replacedConnectionsNanos.merge(
               replaced.source.committer, replaced.source.connectionOpenNanos, Math::max);
         }
         if (!source.committer.isMember && !isProgress(commit.groupId(), topic, rowIndex)) {
-          sources.lastRewindNanos = Math.max(sources.lastRewindNanos, accepted.arrivalNanos);
+          isRewind = true;
         }
       }
+    }
+    if (isRewind) {
+      sources.recordRewind(commit, accepted.arrivalNanos);
     }
     if (sources.replacedConnectionsNanos.size() > sources.pruneThresholdCount) {
       pruneCommitters(commit.groupId(), sources);
@@ -330,6 +360,7 @@ public final class CommitOrder {
     }
     StoredGroup group = storedGroups.apply(groupId);
     sources.commitsByTopic.keySet().retainAll(group == null ? Set.of() : group.getTopicIds());
+    sources.rewindNanosByTopic.keySet().retainAll(sources.commitsByTopic.keySet());
     return group == null;
   }
 
