@@ -22,7 +22,7 @@ The eight consumers then got 67 records without a disconnection, and consumers o
 **Wrong guess: that bytes are the resource.** It is bytes times holding time. And the queue began at three quarters of the limit, so it delayed responses that had fitted before. Two slow consumers were enough for that, where the bug needs more, so the bug is the lesser harm.
 Steady slow readers were also closed, apparently because the kernel shows their progress less often than every 3 s.
 
-**Fix.** `DisplacedConsumers` queues only the consumers that take part in the cycle. A displacement passes to the next connection of the same host and client id. After two of them, or two displacements of a queued consumer's response,
+**Fix.** `DisplacedConsumers` queues only the consumers that take part in the cycle. A displacement passes to the next connection of the same host and client id that [asks for the same records](new-consumer-inherits-displacement.md). After two of them, or two displacements of a queued consumer's response,
 a Fetch reserves its last response's size before it reads anything, so a waiter holds no disk reservation and no tiered block. It keeps its position across requests, and may fill the whole limit but a 32nd.
 
 It waits only for responses that take at most twice as long as its own, and displaces slower ones as before. That one rule covers fast consumers, slow ones and stalled ones, and needs no measure of a socket's progress.
@@ -51,4 +51,4 @@ The first version doubled the age at every displacement, also below a known dura
 
 **Cost.** A queued consumer gets empty responses while it waits. Any other Fetch with records pays two calls, and a large response one set entry.
 
-**Tests.** `BacklogMemoryTest.servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory` and `queuesSlightlyFasterConsumerThatJoinsContendingOnes` fail without the fix. `displacesNoContendingConsumerForFastOne` is expected to fail.
+**Tests.** `BacklogMemoryTest.servesMoreConsumersOfLargeBatchesThanFitIntoClientMemory` and `queuesSlightlyFasterConsumerThatJoinsContendingOnes` fail without the fix. `displacesNoContendingConsumerForFastOne` and `servesMoreConsumersOfLargeBatchesThanFitWithoutDisconnection` are expected to fail.

@@ -7,12 +7,12 @@
 **Cause.** `CommitOrder` kept the time of the last rewind for the whole group, and refused every older connection for every partition.
 
 **Fix.** It keeps that time for each partition. A rewind counts for all partitions of its request, because a row that repeats the stored offset may rewind from a timed-out commit. The time of a coordinator change still counts for the whole group.
-The other two partitions then had no failure.
+The other two partitions then had no failure, in two runs.
 
 **What still fails.** Each of these looks like a late commit whose probe a proxy answers, so it loses its connection, and the application must repeat it:
 
 - A pooled commit that lowers an offset or changes only its metadata, unless it uses the partition's last connection or a new one.
-- That partition's next commit on each older connection. With the first case, that was 14% of the rewound partition's commits, and 13% where three of four commits changed only the metadata.
+- That partition's next commit on each older connection. With the first case, that was 13 and 14% of the rewound partition's commits, and 13% where three of four commits changed only the metadata.
 - Each connection's first commit after a coordinator change.
 
 **Cost.** One map entry for each partition that a non-member has committed. The open case of a late, higher commit behind a proxy is no longer refused by chance when a separate request has rewound another partition. That commit is exactly the progress that must succeed.

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +59,7 @@ final class ClientMemory {
     private long reservationNanos;
 
     private DisplacedConsumers.@Nullable Consumer consumer;
-    private boolean hasAskedForRecords;
+    private boolean mayInheritDisplacement = true;
 
     private Account(ClientConnection connection) {
       this.connection = connection;
@@ -79,21 +81,24 @@ final class ClientMemory {
     }
 
     /** Implements {@link RequestContext#admitRecords}. */
-    boolean admitRecords(ClientRequest request, Runnable listener) {
-      if (!hasAskedForRecords) {
-        hasAskedForRecords = true;
-        consumer = displacedConsumers.inheritDisplacement(request);
+    boolean admitRecords(
+        ClientRequest request, Predicate<FetchPosition> isRequested, Runnable listener) {
+      if (consumer == null && mayInheritDisplacement) {
+        // A connection's first Fetch may lack some of its client's partitions.
+        mayInheritDisplacement = displacedConsumers.hasInheritableDisplacement(request);
+        consumer = displacedConsumers.inheritDisplacement(request, isRequested);
       }
       return consumer == null || consumer.admitRecords(request, listener);
     }
 
     /** Implements {@link RequestContext#recordFetchResponse}. */
-    void recordFetchResponse(ClientRequest request, int recordBytes) {
+    void recordFetchResponse(
+        ClientRequest request, int recordBytes, Supplier<FetchPosition> position) {
       if (consumer == null && displacedConsumers.isLarge(recordBytes)) {
         consumer = displacedConsumers.createConsumer(request);
       }
       if (consumer != null) {
-        consumer.recordResponse(recordBytes);
+        consumer.recordResponse(recordBytes, position);
       }
     }
 

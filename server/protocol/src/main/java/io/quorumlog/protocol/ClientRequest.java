@@ -12,6 +12,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -294,14 +296,15 @@ final class ClientRequest implements RequestContext {
   }
 
   @Override
-  public boolean admitRecords(Runnable listener) {
-    return !isConnected() || connection.getMemoryAccount().admitRecords(this, listener);
+  public boolean admitRecords(Predicate<FetchPosition> isRequested, Runnable listener) {
+    return !isConnected()
+        || connection.getMemoryAccount().admitRecords(this, isRequested, listener);
   }
 
   @Override
-  public void recordFetchResponse(int recordBytes) {
+  public void recordFetchResponse(int recordBytes, Supplier<FetchPosition> position) {
     if (recordBytes > 0 && isConnected()) {
-      connection.getMemoryAccount().recordFetchResponse(this, recordBytes);
+      connection.getMemoryAccount().recordFetchResponse(this, recordBytes, position);
     }
   }
 

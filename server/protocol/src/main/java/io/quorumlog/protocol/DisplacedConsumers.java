@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,16 @@ final class DisplacedConsumers {
 
   /** What the next connection of a displaced client inherits. */
   private record Displacement(
-      int clientHash, long closeNanos, int score, long chargeBytes, long expectedHoldNanos) {}
+      int clientHash,
+      FetchPosition position,
+      long closeNanos,
+      int score,
+      long chargeBytes,
+      long expectedHoldNanos) {
+    boolean precedesConnection(int connectionClientHash, long connectionOpenNanos) {
+      return clientHash == connectionClientHash && closeNanos <= connectionOpenNanos;
+    }
+  }
 
   /** The state of a connection that has had a large response, or has inherited a displacement. */
   final class Consumer {
@@ -64,6 +74,9 @@ final class DisplacedConsumers {
 
     /** The size of the records that it is being sent, or 0. */
     private int responseBytes;
+
+    /** Where the largest part of its current or last large response starts. */
+    private @Nullable FetchPosition responsePosition;
 
     private boolean isReserved;
 
@@ -101,7 +114,7 @@ final class DisplacedConsumers {
     }
 
     /** Must precede the charge for a response with {@code recordBytes} above 0. */
-    void recordResponse(int recordBytes) {
+    void recordResponse(int recordBytes, Supplier<FetchPosition> position) {
       boolean hadReservation = isReserved;
       endRequest();
       if (!isLarge(recordBytes)) {
@@ -115,6 +128,7 @@ final class DisplacedConsumers {
         raiseScore();
       }
       responseBytes = recordBytes;
+      responsePosition = position.get();
       chargeBytes = recordBytes;
       holdStartNanos = loop.getNanos();
       holders.add(this);
@@ -154,7 +168,9 @@ final class DisplacedConsumers {
       long nowNanos = loop.getNanos();
       long ageNanos = nowNanos - holdStartNanos;
       long holdNanos = ageNanos > expectedHoldNanos ? 2 * ageNanos : expectedHoldNanos;
-      displacements.addLast(new Displacement(clientHash, nowNanos, score, chargeBytes, holdNanos));
+      FetchPosition position = Objects.requireNonNull(responsePosition);
+      displacements.addLast(
+          new Displacement(clientHash, position, nowNanos, score, chargeBytes, holdNanos));
     }
 
     void close() {
@@ -241,28 +257,35 @@ final class DisplacedConsumers {
   }
 
   Consumer createConsumer(RequestContext context) {
-    return new Consumer(Objects.hash(context.getClientHost(), context.getClientId()));
+    return new Consumer(hashClient(context));
   }
 
-  /**
-   * Returns a consumer if the connection of {@code context} may replace a displaced one. Each
-   * displacement is inherited once, because clients can share an id.
-   */
-  @Nullable Consumer inheritDisplacement(RequestContext context) {
+  /** Returns whether the connection of {@code context} may replace a displaced one. */
+  boolean hasInheritableDisplacement(RequestContext context) {
     while (!displacements.isEmpty()
         && loop.getNanos() - displacements.getFirst().closeNanos() > CONTENTION_TIMEOUT_NANOS) {
       displacements.removeFirst();
     }
-    if (displacements.isEmpty()) {
-      return null;
-    }
-    Consumer consumer = createConsumer(context);
+    int clientHash = hashClient(context);
+    long openNanos = context.getConnectionOpenNanos();
+    return displacements.stream()
+        .anyMatch(displacement -> displacement.precedesConnection(clientHash, openNanos));
+  }
+
+  /**
+   * Returns a consumer if {@code context} asks again for the records of a displaced response. Each
+   * displacement is inherited once, because clients can share an id.
+   */
+  @Nullable Consumer inheritDisplacement(
+      RequestContext context, Predicate<FetchPosition> isRequested) {
+    int clientHash = hashClient(context);
     for (Iterator<Displacement> iterator = displacements.descendingIterator();
         iterator.hasNext(); ) {
       Displacement displacement = iterator.next();
-      if (displacement.clientHash() == consumer.clientHash
-          && displacement.closeNanos() <= context.getConnectionOpenNanos()) {
+      if (displacement.precedesConnection(clientHash, context.getConnectionOpenNanos())
+          && isRequested.test(displacement.position())) {
         iterator.remove();
+        var consumer = new Consumer(clientHash);
         consumer.score = displacement.score();
         consumer.contentionNanos = displacement.closeNanos();
         consumer.chargeBytes = displacement.chargeBytes();
@@ -271,6 +294,10 @@ final class DisplacedConsumers {
       }
     }
     return null;
+  }
+
+  private static int hashClient(RequestContext context) {
+    return Objects.hash(context.getClientHost(), context.getClientId());
   }
 
   boolean needsSweep() {

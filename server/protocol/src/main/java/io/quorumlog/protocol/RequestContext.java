@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -267,14 +269,18 @@ public interface RequestContext {
   /**
    * Returns whether a Fetch may read records now. If not, its client has had responses displaced,
    * and {@code listener} runs once it may. That must only schedule a task. The client's next Fetch
-   * keeps the position in the queue.
+   * keeps the position in the queue. {@code isRequested} tells whether this Fetch reads from a
+   * position.
    */
-  default boolean admitRecords(Runnable listener) {
+  default boolean admitRecords(Predicate<FetchPosition> isRequested, Runnable listener) {
     return true;
   }
 
-  /** Must directly precede the response to a Fetch. */
-  default void recordFetchResponse(int recordBytes) {}
+  /**
+   * Must directly precede the response to a Fetch. {@code position} supplies that of the partition
+   * with the most record bytes, and is called only for a large response.
+   */
+  default void recordFetchResponse(int recordBytes, Supplier<FetchPosition> position) {}
 
   /** Returns the size of the largest response that the broker's memory can hold. */
   default int getMaxResponseBytes() {

@@ -5,6 +5,7 @@ import io.quorumlog.broker.request.LeaderLookup;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.metadata.TopicImage;
 import io.quorumlog.protocol.Access;
+import io.quorumlog.protocol.FetchPosition;
 import io.quorumlog.protocol.RequestContext;
 import io.quorumlog.replication.Replica;
 import io.quorumlog.runtime.CompositeOutput;
@@ -14,6 +15,7 @@ import io.quorumlog.storage.ReadableLog;
 import io.quorumlog.storage.ReadableLog.EpochEnd;
 import io.quorumlog.tier.StorageTier;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -191,6 +193,16 @@ final class FetchPass {
 
   int getRecordBytes() {
     return recordBytes;
+  }
+
+  /** Returns the position of the partition with the most record bytes. There must be a result. */
+  FetchPosition findLargestResultPosition() {
+    SessionPartition partition =
+        Collections.max(results, Comparator.comparingInt(PartitionResult::getRecordBytes))
+            .partition();
+    PartitionKey key = partition.key;
+    return new FetchPosition(
+        key.topicName(), key.topicId(), key.partitionIndex(), partition.fetchOffset);
   }
 
   boolean isUrgent() {

@@ -1,5 +1,6 @@
 package io.quorumlog.broker.fetch;
 
+import io.quorumlog.protocol.FetchPosition;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -64,6 +65,13 @@ final class FetchSession {
   FetchSession(String principal, boolean usesTopicIds) {
     this.principal = principal;
     this.usesTopicIds = usesTopicIds;
+  }
+
+  boolean hasPosition(FetchPosition position) {
+    SessionPartition partition =
+        partitions.get(
+            new PartitionKey(position.topicName(), position.topicId(), position.partitionIndex()));
+    return partition != null && partition.fetchOffset == position.offset();
   }
 
   int getPartitionCount() {

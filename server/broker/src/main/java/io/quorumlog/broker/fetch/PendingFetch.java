@@ -140,7 +140,7 @@ final class PendingFetch extends Deadlines.Entry {
 
   /** Returns whether the request may read records. One that has started disk reads never waits. */
   boolean admitRecords() {
-    return hasStartedBacklogReads() || context.admitRecords(this::wakeUp);
+    return hasStartedBacklogReads() || context.admitRecords(session::hasPosition, this::wakeUp);
   }
 
   boolean hasStartedBacklogReads() {
@@ -294,7 +294,7 @@ final class PendingFetch extends Deadlines.Entry {
                 Errors.NONE,
                 session.id,
                 pass.listResultsByTopic());
-    context.recordFetchResponse(pass.getRecordBytes());
+    context.recordFetchResponse(pass.getRecordBytes(), pass::findLargestResultPosition);
     if (pass.hasLargeBacklog()) {
       context.sendCompositeResponse(encoder);
     } else {

@@ -148,6 +148,22 @@ class BacklogMemoryTest {
     assertThat(fastCount).isGreaterThan(50);
   }
 
+  /** A fetch may wait for one sweep of the client memory, which runs every 100 ms. */
+  @Test
+  void servesSmallBatchesAtOnceBesideUnreadLargeOnes() {
+    builder.setting("log.read.cache.bytes", 4 << 20);
+    writeBacklog(1, 700_000, 100_000, 100_000, 100_000);
+    startUnreadFetches(6);
+
+    SimulatedClient consumer = cluster.createClient(Duration.ofSeconds(10));
+    for (int offset = 1; offset < recordCount; offset++) {
+      long startNanos = simulator.getNanos();
+      assertThat(fetchRecordBytes(consumer, offset)).isGreaterThan(100_000);
+      assertThat(Duration.ofNanos(simulator.getNanos() - startNanos))
+          .isLessThan(Duration.ofMillis(110));
+    }
+  }
+
   @Test
   void waitsOnlyOnceForClientsThatDoNotReadLargeBatches() {
     writeBacklog(1, repeatSize(4, 900_000));
@@ -168,6 +184,48 @@ class BacklogMemoryTest {
     List<SlowConsumer> consumers = startContendingConsumers(sharesClientId);
 
     checkServedWithoutDisplacement(consumers);
+  }
+
+  @Test
+  @ExpectedToFail("a consumer queues only after its responses were displaced")
+  void servesMoreConsumersOfLargeBatchesThanFitWithoutDisconnection() {
+    builder.setting("log.read.cache.bytes", 4 << 20);
+    writeBacklog(1, LARGE_BATCH_BYTES);
+    cluster.getBroker(1).getMachine().setSendDelay(Duration.ofMillis(200));
+
+    var fetches =
+        IntStream.range(0, 12)
+            .mapToObj(
+                _ ->
+                    startFetch(
+                        cluster.createClient(Duration.ofSeconds(10)), createFetch(0, LIMIT_BYTES)))
+            .toList();
+
+    for (var fetch : fetches) {
+      var result = fetch.waitForResult().getResult().responses().getFirst().partitions().getFirst();
+      assertThat(result.records().sizeInBytes()).isGreaterThan(LARGE_BATCH_BYTES);
+    }
+    assertThat(simulator.getEventCount("protocol.memory_limit")).isZero();
+  }
+
+  @Test
+  void neverDelaysNewConsumerOfOtherRecordsWithClientIdOfDisplacedOnes() {
+    builder.setting("log.read.cache.bytes", 4 << 20);
+    writeBacklog(1, LARGE_BATCH_BYTES, 1000);
+    List<SlowConsumer> consumers = startSlowConsumers(true);
+    int emptyCount = 0;
+
+    for (int index = 0; index < 100; index++) {
+      SimulatedClient consumer = cluster.createClient(Duration.ofSeconds(10));
+      consumer.setClientId("slow");
+      var outcome = startFetch(consumer, createFetch(1, 1).setMaxWaitMs(0)).waitForResult();
+      emptyCount += getRecordBytes(outcome) == 0 ? 1 : 0;
+      simulator.runFor(Duration.ofMillis(50));
+    }
+
+    consumers.forEach(SlowConsumer::stop);
+    assertThat(simulator.getEventCount("protocol.memory_limit")).isPositive();
+    assertThat(emptyCount).isZero();
   }
 
   @Test
@@ -376,13 +434,18 @@ class BacklogMemoryTest {
   private List<SlowConsumer> startContendingConsumers(boolean sharesClientId) {
     builder.setting("log.read.cache.bytes", 4 << 20);
     writeBacklog(1, LARGE_BATCH_BYTES);
+    List<SlowConsumer> consumers = startSlowConsumers(sharesClientId);
+    simulator.runFor(Duration.ofSeconds(20));
+    return consumers;
+  }
+
+  private List<SlowConsumer> startSlowConsumers(boolean sharesClientId) {
     List<SlowConsumer> consumers = new ArrayList<>();
     for (int index = 0; index < 8; index++) {
       consumers.add(
           new SlowConsumer(sharesClientId ? "slow" : "slow-" + index, Duration.ofMillis(500)));
       simulator.runFor(Duration.ofMillis(60));
     }
-    simulator.runFor(Duration.ofSeconds(20));
     return consumers;
   }
 
