@@ -11,6 +11,9 @@ The controller did find the copies at their registrations, but the election no l
 **Fix.** Only a broker whose own log proves that it is complete becomes a verified member. If no holder of the best log does, the members that gave the proof form the ELR, and the election waits for them and that holder.
 A replica that was unverified stays so while its broker has a detached process.
 
+**Second fix.** A model-run test reached the limit below within one history. A crashed leader's uncommitted tail continued the members' logs, and so became the best log, with which theirs conflicted: 100 of 200 acknowledged records were gone.
+Within one history, the continuation of a replica outside the ISR and ELR is no longer chosen. That tail is truncated, as after any election (`CopiedDiskTest.metadataRecoveryElectsNoUncommittedTailOnEvidenceOfOlderCopies`).
+
 **Rejected.** The history, WAL position and fingerprint in the inventory: a new format, and a second implementation of `DiskCheck`.
 
 **Cost.** After a recovery, a replica from outside the last known ISR and ELR no longer leads alone, even with an equal log.

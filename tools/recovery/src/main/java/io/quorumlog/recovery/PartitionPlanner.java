@@ -54,7 +54,7 @@ record PartitionPlanner(
     replicaIds.stream()
         .filter(brokers::hasInventory)
         .forEach(brokerId -> logs.putIfAbsent(brokerId, LogInventory.createEmpty(partitionId)));
-    LogInventory best = selectBestLog(partitionId, logs);
+    LogInventory best = selectBestLog(partitionId, versions, logs);
     List<Integer> bestIds =
         selectBrokers(
             logs,
@@ -206,22 +206,24 @@ record PartitionPlanner(
   /**
    * Returns the most recent intact log, or the one that continues it: controllers that have lost
    * entries may have given a later epoch to a log that lacks acknowledged records. Within one
-   * history the continuation is an uncommitted tail, which must not undo a deletion of records.
+   * history the continuation is an uncommitted tail, which must not undo a deletion of records,
+   * nor let a replica from outside the ISR and the ELR displace their members.
    */
-  private LogInventory selectBestLog(PartitionId partitionId, Map<Integer, LogInventory> logs) {
+  private LogInventory selectBestLog(PartitionId partitionId, List<Version> versions, Map<Integer, LogInventory> logs) {
     return logs.entrySet().stream()
         .filter(entry -> !entry.getValue().isDamaged())
         .sorted(Map.Entry.comparingByValue(RECENCY.reversed()))
-        .reduce((best, next) -> isContinuation(next, best) ? next : best)
+        .reduce((best, next) -> isContinuation(next, best, versions) ? next : best)
         .map(Map.Entry::getValue)
         .orElseGet(() -> LogInventory.createEmpty(partitionId));
   }
 
   private boolean isContinuation(
-      Map.Entry<Integer, LogInventory> next, Map.Entry<Integer, LogInventory> best) {
+      Map.Entry<Integer, LogInventory> next, Map.Entry<Integer, LogInventory> best, List<Version> versions) {
+    boolean isEligible = versions.stream().anyMatch(version -> version.eligibleIds().contains(next.getKey()));
     return next.getValue().endOffset() > best.getValue().endOffset()
         && next.getValue().containsLog(best.getValue())
-        && (next.getValue().startOffset() >= best.getValue().startOffset()
+        && ((isEligible && next.getValue().startOffset() >= best.getValue().startOffset())
             || !histories.shareHistory(next.getKey(), best.getKey()));
   }
 
