@@ -22,6 +22,7 @@ or a follower needs a snapshot or a repair. A long copy then takes no optional s
 Merging a returning replica's producers into a rebuilt state was rejected: retries that arrive before that replica would still be stored again.
 
 **Its cost:** Writes wait for that member, although the leader and the other follower could make up the min ISR. A warning names it, and its unregistration, its return on an empty disk or `min.insync.replicas=1` ends the wait.
+So does a reassignment that removes it, also that of the automatic rebuild, after which some retries can be stored again. At first it did not, and a model-run test found that `decommission` never ended: it unregisters only after the moves, whose targets waited for the snapshot.
 
 **Still open:** A replica that must accept writes alone, or has no intact ELR member left, stores such a retry again, as an `@ExpectedToFail` test of `SpilledProducerTest` shows. Refusing unknown producers was not built:
 the retry looks like a producer's first batch or an idle one's next, and after a sequence error clients send the same records under a new epoch. With a min ISR of 1, a replica that leaves the ISR does not enter the ELR, so there is none to wait for.

@@ -492,7 +492,7 @@ public final class PartitionReplica implements Replica {
 
   /**
    * Returns whether this leader accepts no write, and either no follower waits for it to be intact,
-   * or a member of the ELR may still take over.
+   * or a member of the ELR that no reassignment removes may still take over.
    */
   boolean canAwaitSuccessor() {
     if (leader == null || !leader.getIsr().isBelowMinimum()) {
@@ -502,7 +502,8 @@ public final class PartitionReplica implements Replica {
     for (FollowerProgress follower : leader.getFollowers()) {
       waitingMask |= follower.isAwaitingStart() ? follower.getReplicaBit() : 0;
     }
-    return waitingMask == 0 || (state.elrMask() & ~waitingMask) != 0;
+    int targetMask = state.computeMask(state.getTargetReplicas());
+    return waitingMask == 0 || (state.elrMask() & targetMask & ~waitingMask) != 0;
   }
 
   void completeProducerRepair() {

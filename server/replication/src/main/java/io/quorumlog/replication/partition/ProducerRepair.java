@@ -45,7 +45,7 @@ final class ProducerRepair {
       } else if (!hasLoggedWait && state.elrMask() != 0) {
         hasLoggedWait = true;
         LOG.warn(
-            "Partition {} has lost producer state, and waits for one of the brokers {}, which have it. To go on without them, and store some retries again, unregister them or set min.insync.replicas=1",
+            "Partition {} has lost producer state, and waits for one of the brokers {}, which have it. To go on without them, and store some retries again, decommission them or set min.insync.replicas=1",
             replica.getPartitionId(),
             state.selectReplicas(state.elrMask()));
       }

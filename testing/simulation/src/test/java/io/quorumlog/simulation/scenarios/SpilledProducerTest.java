@@ -161,6 +161,20 @@ class SpilledProducerTest {
   }
 
   @Test
+  void leaderAloneInItsIsrRebuildsProducersForReassignmentThatRemovesElrMember() {
+    scenario.crashAndFence(3);
+    scenario.waitForIsr(1, 2);
+    loseProducersOfDeletedBatches(List.of(2));
+    scenario.startBrokers(3);
+    scenario.runForMillis(5000);
+
+    new AdminRequests(scenario.client, 1).reassignPartition(scenario.partition, List.of(1, 3, 4), _ -> {});
+
+    scenario.waitForIsr(1, 3, 4);
+    assertThat(produceWithRetries(createBatch(PRODUCER_COUNT, 0))).isEqualTo(PRODUCER_COUNT);
+  }
+
+  @Test
   void leaderAloneInItsIsrRebuildsProducersIfElrMemberHasLostItsProducersToo() {
     scenario.crashAndFence(3);
     scenario.waitForIsr(1, 2);
