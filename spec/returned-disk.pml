@@ -77,7 +77,13 @@ active proctype broker() {
           if
           :: !isFull -> histories[disk] = histories[disk] | BIT(processCount); hasUnrecorded[disk] = false
 #ifndef KEEPS_OUTDATED_HISTORY
-          :: isFull && !isOld -> histories[disk] = 0; hasUnrecorded[disk] = false
+          :: isFull && !isOld ->                          /* overwritten, shortened or deleted */
+             if
+             :: histories[disk] = histories[disk] | BIT(processCount)
+             :: histories[disk] = BIT(processCount)
+             :: histories[disk] = 0
+             fi;
+             hasUnrecorded[disk] = false
 #endif
           :: else
           fi

@@ -6,7 +6,7 @@
 
 **Cause.** A directory whose history lacks the last registered process counted as rolled back only while the controller still had the entry for a known copy. `confirm-stopped` removes that entry. The controller then compared WAL positions of two different histories.
 
-**Fix.** Such a history always means a rollback, and the second condition is deleted. One intact directory had such a history too: that of a process which found no space for the file `incarnations`. Once it has registered, it deletes the outdated file, which needs no space and only costs a proof.
+**Fix.** Such a history always means a rollback, and the second condition is deleted. One intact directory had such a history too: that of a process which found no space for the file `incarnations`. Once it has registered, it [overwrites](full-disk-counted-as-returned-disk.md) or deletes the outdated file, which needs no space.
 
 A model-run test of that fix found three more intact directories that then needed `recover`:
 

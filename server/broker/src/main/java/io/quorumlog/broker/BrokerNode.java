@@ -108,6 +108,7 @@ public final class BrokerNode implements Node {
 
   private final int brokerId;
   private final EventLoop loop;
+  private final NodeRuntime runtime;
 
   private final IncarnationHistory history;
   private final BrokerServices services;
@@ -140,6 +141,7 @@ public final class BrokerNode implements Node {
         NodeIdentity.loadOrCreate(
             runtime.getDisk(), NodeIdentity.Role.BROKER, brokerId, loop.getRandom());
 
+    this.runtime = runtime;
     LogStore store = WalLogStore.open(runtime, loop, settings);
     history = new IncarnationHistory(runtime, loop, identity, store.getRecoveredPosition());
     // This sync listener must be the first, because the later ones send acknowledgements.
@@ -346,7 +348,10 @@ public final class BrokerNode implements Node {
   private void closeStorage() {
     clientGate.close();
     LogStore store = services.store();
-    store.close(() -> history.recordCleanShutdown(store.getSyncedPosition(), this::completeStop));
+    store.close(
+        () -> history.recordCleanShutdown(store.getSyncedPosition(), this::completeStop),
+        // The exit reports the unsynced entries, but a copy of the directory still has the proof.
+        error -> history.recordCleanShutdown(store.getSyncedPosition(), () -> runtime.halt(error)));
   }
 
   private void completeStop() {

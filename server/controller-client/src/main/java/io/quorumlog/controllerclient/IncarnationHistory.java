@@ -10,6 +10,7 @@ import io.quorumlog.common.wire.Since;
 import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.common.wire.WireCodec;
 import io.quorumlog.runtime.DiskFingerprint;
+import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeIdentity;
 import io.quorumlog.runtime.NodeRuntime;
@@ -71,6 +72,10 @@ public final class IncarnationHistory {
   private final LongConsumer sharedWalPosition;
   private @Nullable Worker worker;
   private boolean isShuttingDown;
+  private boolean hasSentRegistration;
+
+  /** The worker reads it too. */
+  private volatile boolean isRegistered;
 
   /** After the constructor, only the worker uses it. */
   private volatile DiskFingerprint fingerprint;
@@ -86,6 +91,9 @@ public final class IncarnationHistory {
 
   /** Whether the file names this process. The worker sets it too. */
   private volatile boolean isWritten;
+
+  /** Whether the file was written in place, and may be shortened. Only the worker uses it. */
+  private boolean isOverwritten;
 
   /**
    * Adds this process to the history. Blocks.
@@ -130,7 +138,12 @@ public final class IncarnationHistory {
     return fingerprint;
   }
 
+  void handleRegistrationRequest() {
+    hasSentRegistration = true;
+  }
+
   void handleRegistration() {
+    isRegistered = true;
     if (awaitsRegistration) {
       awaitsRegistration = false;
       submitWrite();
@@ -138,7 +151,7 @@ public final class IncarnationHistory {
       getOrCreateWorker()
           .submit(
               () -> {
-                if (!isWritten) {
+                if (!isWritten && !isOverwritten && !tryOverwriteFile(UNKNOWN_POSITION)) {
                   deleteOutdatedFile();
                 }
                 return true;
@@ -164,11 +177,14 @@ public final class IncarnationHistory {
   /** Stores the position of the closed WAL, and then runs {@code onComplete}. */
   public void recordCleanShutdown(long finalWalPosition, Runnable onComplete) {
     isShuttingDown = true;
+    boolean mayOverwrite = hasSentRegistration;
     getOrCreateWorker()
         .submit(
             () -> {
               if (tryWriteFile(finalWalPosition)) {
                 runtime.getSharedMemory().deleteEntry(directoryId);
+              } else if (mayOverwrite) {
+                tryOverwriteFile(finalWalPosition);
               }
               return true;
             },
@@ -202,7 +218,13 @@ public final class IncarnationHistory {
     all.add(new EndedIncarnation(contents.incarnationId(), finalWalPosition, recoveredWalPosition));
     DiskFingerprint storedFingerprint = contents.fingerprint();
     storesFingerprint = storedFingerprint != null;
-    if (hasFailedWrite && !storesFingerprint) {
+    // A full XFS refuses even the temporary file. A process on another copy of the directory shares
+    // the entry, but ends at another position.
+    boolean hasUnrecordedEntry =
+        entry != null
+            && entry.value() == recoveredWalPosition
+            && all.stream().noneMatch(ended -> ended.incarnationId().equals(entry.writerId()));
+    if ((hasFailedWrite || hasUnrecordedEntry) && !storesFingerprint) {
       // Releases up to 0.8.0 register nevertheless, and keep the outdated file.
       all.add(
           new EndedIncarnation(
@@ -304,8 +326,45 @@ public final class IncarnationHistory {
     FILE.write(
         runtime.getDisk(),
         new Contents(incarnationId, finalWalPosition, predecessors, fingerprint),
-        storesFingerprint ? FeatureLevels.DISK_FINGERPRINTS : StoredLevels.IMPLICIT_LEVEL);
+        getStoredLevel());
     isWritten = true;
+  }
+
+  private int getStoredLevel() {
+    return storesFingerprint ? FeatureLevels.DISK_FINGERPRINTS : StoredLevels.IMPLICIT_LEVEL;
+  }
+
+  /**
+   * Writes the history into the blocks that the file already has, without the oldest predecessors
+   * that do not fit, and returns whether it succeeded. A power loss can damage the file, so the
+   * history must have been sent to the controller.
+   */
+  private boolean tryOverwriteFile(long finalWalPosition) {
+    for (int startIndex = 0; startIndex <= predecessors.size(); startIndex++) {
+      List<EndedIncarnation> retained = predecessors.subList(startIndex, predecessors.size());
+      try {
+        FILE.overwriteInPlace(
+            runtime.getDisk(),
+            new Contents(incarnationId, finalWalPosition, retained, fingerprint),
+            getStoredLevel());
+        runtime.getDisk().deleteFile(TEMPORARY_FILE.name());
+        runtime.getDisk().syncDirectory();
+        isOverwritten = true;
+        return true;
+      } catch (DiskFullException _) {
+        // Without a response, the last registered process may be any of the final run.
+        if (!isRegistered
+            && (retained.isEmpty()
+                || retained.getFirst().recoveredWalPosition() == recoveredWalPosition)) {
+          return false;
+        }
+      } catch (IOException e) {
+        LOG.warn(
+            "Cannot overwrite {}/{}: {}", runtime.getDisk().getPath(), FILE.name(), e.toString());
+        return false;
+      }
+    }
+    return false;
   }
 
   /**

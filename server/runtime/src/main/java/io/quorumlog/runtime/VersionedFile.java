@@ -56,6 +56,21 @@ public record VersionedFile<T>(String name, int formatVersion, WireCodec<T> code
     commitTemporaryFile(disk);
   }
 
+  /**
+   * Like {@link #write}, but not atomic: a failure or a power loss can leave the file damaged.
+   * Needs no free space if the file does not grow, unless the file system copies on write.
+   */
+  public void overwriteInPlace(Disk disk, T value, int clusterLevel) throws IOException {
+    ByteBuf contents = encodeContents(value, clusterLevel, Unpooled.buffer());
+    try (DiskFile file = disk.openFile(name)) {
+      file.write(0, contents.nioBuffer());
+      if (file.getSizeBytes() > contents.readableBytes()) {
+        file.truncate(contents.readableBytes());
+      }
+      file.sync();
+    }
+  }
+
   /** Fills the empty buffer {@code contents}, and returns it. */
   public ByteBuf encodeContents(T value, int clusterLevel, ByteBuf contents) {
     int level = StoredLevels.getFormatLevel(clusterLevel);

@@ -1,6 +1,7 @@
 package io.quorumlog.storage;
 
 import io.quorumlog.common.PartitionId;
+import io.quorumlog.runtime.DiskFullException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -139,6 +140,9 @@ public interface LogStore {
   /** Calls {@code listener} when a running broker finds that a log is damaged. */
   void addDamageListener(Consumer<PartitionId> listener);
 
-  /** Syncs, closes the files and calls {@code onClosed}. */
-  void close(Runnable onClosed);
+  /**
+   * Syncs, closes the files and calls {@code onClosed}. If that sync finds no space, calls {@code
+   * onDiskFull} instead, after which the synced position is final too.
+   */
+  void close(Runnable onClosed, Consumer<DiskFullException> onDiskFull);
 }

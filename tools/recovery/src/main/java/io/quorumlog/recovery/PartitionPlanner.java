@@ -206,10 +206,11 @@ record PartitionPlanner(
   /**
    * Returns the most recent intact log, or the one that continues it: controllers that have lost
    * entries may have given a later epoch to a log that lacks acknowledged records. Within one
-   * history the continuation is an uncommitted tail, which must not undo a deletion of records,
-   * nor let a replica from outside the ISR and the ELR displace their members.
+   * history the continuation is an uncommitted tail, which must not undo a deletion of records, nor
+   * let a replica from outside the ISR and the ELR displace their members.
    */
-  private LogInventory selectBestLog(PartitionId partitionId, List<Version> versions, Map<Integer, LogInventory> logs) {
+  private LogInventory selectBestLog(
+      PartitionId partitionId, List<Version> versions, Map<Integer, LogInventory> logs) {
     return logs.entrySet().stream()
         .filter(entry -> !entry.getValue().isDamaged())
         .sorted(Map.Entry.comparingByValue(RECENCY.reversed()))
@@ -219,8 +220,11 @@ record PartitionPlanner(
   }
 
   private boolean isContinuation(
-      Map.Entry<Integer, LogInventory> next, Map.Entry<Integer, LogInventory> best, List<Version> versions) {
-    boolean isEligible = versions.stream().anyMatch(version -> version.eligibleIds().contains(next.getKey()));
+      Map.Entry<Integer, LogInventory> next,
+      Map.Entry<Integer, LogInventory> best,
+      List<Version> versions) {
+    boolean isEligible =
+        versions.stream().anyMatch(version -> version.eligibleIds().contains(next.getKey()));
     return next.getValue().endOffset() > best.getValue().endOffset()
         && next.getValue().containsLog(best.getValue())
         && ((isEligible && next.getValue().startOffset() >= best.getValue().startOffset())

@@ -7,6 +7,7 @@ import io.quorumlog.common.StartupException;
 import io.quorumlog.common.config.Settings;
 import io.quorumlog.common.wire.StoredLevels;
 import io.quorumlog.runtime.Disk;
+import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.runtime.EventLoop;
 import io.quorumlog.runtime.NodeRuntime;
 import io.quorumlog.runtime.SliceScheduler;
@@ -371,7 +372,7 @@ public final class WalLogStore implements LogStore {
   }
 
   @Override
-  public void close(Runnable onClosed) {
+  public void close(Runnable onClosed, Consumer<DiskFullException> onDiskFull) {
     diskSpace.close();
     scrubber.close();
     checkpointer.close(
@@ -380,7 +381,7 @@ public final class WalLogStore implements LogStore {
             highWatermarkTimer.cancel();
           }
           pendingHighWatermarks.forEach(WalPartitionLog::appendHighWatermark);
-          wal.close(() -> producerLookup.closeFiles(() -> coldReader.close(onClosed)));
+          wal.close(() -> producerLookup.closeFiles(() -> coldReader.close(onClosed)), onDiskFull);
         });
   }
 

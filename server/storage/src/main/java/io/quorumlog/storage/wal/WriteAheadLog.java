@@ -324,19 +324,23 @@ public final class WriteAheadLog {
                 }));
   }
 
-  /** Syncs all entries so far and closes the file. Later entries are never written. */
-  public void close(Runnable onClosed) {
+  /**
+   * Syncs all entries so far and closes the file. Later entries are never written. If the sync
+   * finds no space, calls {@code onDiskFull} instead of {@code onClosed}.
+   */
+  public void close(Runnable onClosed, Consumer<DiskFullException> onDiskFull) {
     requestSync();
     // Followers keep appending, so there may never be a moment without a sync.
     closePosition = Math.min(closePosition, requestedPosition);
     if (diskFullError != null) {
-      // The entries cannot be synced, so the shutdown must not count as clean.
-      runtime.halt(diskFullError);
+      // No write is running, and its retry must not advance the synced position any more.
+      isClosed = true;
+      onDiskFull.accept(diskFullError);
       return;
     }
     if (syncStartNanos != 0) {
       // Callbacks keep submission order, so this one runs after the sync has completed.
-      syncWorker.submit(() -> true, _ -> close(onClosed), runtime::halt);
+      syncWorker.submit(() -> true, _ -> close(onClosed, onDiskFull), runtime::halt);
       return;
     }
     isClosed = true;
@@ -402,6 +406,9 @@ public final class WriteAheadLog {
   }
 
   private void submitFrame(Worker.Task<SyncedFrame> write) {
+    if (isClosed) {
+      return;
+    }
     diskFullError = null;
     syncWorker.submit(
         write,

@@ -194,7 +194,7 @@ final class StorageBenchmark {
 
   private void closeStore() throws Exception {
     CompletableFuture<Boolean> closed = new CompletableFuture<>();
-    loop.execute(() -> store.close(() -> closed.complete(true)));
+    loop.execute(() -> store.close(() -> closed.complete(true), closed::completeExceptionally));
     closed.get();
     runtime.close();
   }

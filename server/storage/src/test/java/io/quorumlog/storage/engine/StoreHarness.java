@@ -116,7 +116,13 @@ final class StoreHarness {
   }
 
   void closeStore() {
-    this.<Boolean>waitForResult(callback -> store.close(() -> callback.accept(true)));
+    this.<Boolean>waitForResult(
+        callback ->
+            store.close(
+                () -> callback.accept(true),
+                error -> {
+                  throw new UncheckedIOException(error);
+                }));
     machine.crash();
   }
 

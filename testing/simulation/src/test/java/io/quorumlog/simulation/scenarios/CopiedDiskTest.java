@@ -10,6 +10,7 @@ import io.quorumlog.metadata.ClusterImage;
 import io.quorumlog.metadata.PartitionState;
 import io.quorumlog.runtime.Disk;
 import io.quorumlog.runtime.DiskFile;
+import io.quorumlog.runtime.DiskFullException;
 import io.quorumlog.simulated.SimulatedDisk;
 import io.quorumlog.simulation.client.AdminRequests;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replicas on brokers 1, 2 and 3 lose power, and return on copies of their disks. */
 class CopiedDiskTest {
@@ -129,6 +131,101 @@ class CopiedDiskTest {
     restartWithOutdatedHistories(/* keepsNewHistory= */ false);
 
     scenario.assertReplicasHold("first");
+  }
+
+  /** A full XFS refuses to create the temporary file. */
+  @Test
+  void electsDisksOnWhichPreviousReleaseCouldCreateNoFile() throws IOException {
+    restartAfterPreviousReleaseCouldCreateNoFile(/* reboots= */ false);
+
+    scenario.assertReplicasHold("first");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only shared memory tells such a disk from one that returns after its copy",
+      withExceptions = AssertionError.class)
+  void electsRebootedDisksOnWhichPreviousReleaseCouldCreateNoFile() throws IOException {
+    restartAfterPreviousReleaseCouldCreateNoFile(/* reboots= */ true);
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getState().leaderId()).isIn(1, 2, 3);
+  }
+
+  @Test
+  void electsNoOriginalAfterPreviousReleaseHasRunOnItsCopyWithoutReboot() {
+    startClusterOfPreviousRelease();
+    List<SimulatedDisk.Snapshot> originals =
+        restoreRecentImages(Copy.VOLUME, Scenario.createValues("second", 100));
+    scenario.waitForIsr(1, 2, 3);
+    scenario.produceValues("third");
+    IntStream.of(1, 2, 3).forEach(brokerId -> scenario.getMachine(brokerId).crash());
+
+    startOnSnapshots(originals, disk -> disk.setVolumeIds(List.of("volume")));
+
+    assertStaysLeaderlessAfterConfirmation();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void electsCopiesOfBrokersThatHaveStartedAndStoppedOnFullDisks(Copy copy) {
+    scenario.simulator.allowHalts(halt -> halt.cause() instanceof DiskFullException);
+    scenario.produceValues("first");
+    stopBrokersCleanly();
+    // A simulated file has no unused rest of a block, so the history needs entries to give up.
+    for (boolean isFull : List.of(false, false, false, true, true)) {
+      changeDisks(disk -> disk.setFull(isFull));
+      long brokerEpoch = scenario.cluster.getImage().getLastBrokerEpoch();
+      scenario.startStoppedNodes();
+      scenario.cluster.waitUntil(
+          "all brokers have registered",
+          () -> scenario.cluster.getImage().getLastBrokerEpoch() >= brokerEpoch + 3);
+      scenario.runForMillis(2000);
+      stopBrokersCleanly();
+    }
+    loseAllPower();
+    changeDisks(disk -> disk.setFull(false));
+    changeDisks(copy::markDisk);
+
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold("first");
+    assertThat(getUncleanLeaderEpoch()).isNotPositive();
+  }
+
+  @Test
+  void electsDisksThatWereFullAndStoppedBeforeTheResponseToTheirRegistration() {
+    scenario.simulator.allowHalts(halt -> halt.cause() instanceof DiskFullException);
+    // A simulated file has no unused rest of a block, so the history needs entries to give up.
+    for (String value : List.of("first", "second", "third", "fourth")) {
+      scenario.startStoppedNodes();
+      scenario.waitUntilConverged();
+      scenario.produceValues(value);
+      stopBrokersCleanly();
+    }
+    changeDisks(disk -> disk.setFull(true));
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      long brokerEpoch = scenario.cluster.getImage().getLastBrokerEpoch();
+      scenario.cluster.getNodes().stream()
+          .filter(
+              node ->
+                  scenario.getControllerMachines().contains(node.getMachine())
+                      && !node.getMachine().isRunning())
+          .forEach(scenario::startNode);
+      scenario.startBrokers(brokerId);
+      scenario.cluster.waitUntil(
+          "the registration is committed",
+          () -> scenario.cluster.getImage().getLastBrokerEpoch() > brokerEpoch);
+      scenario.getControllerMachines().forEach(machine -> machine.crash());
+      var broker = scenario.cluster.getBroker(brokerId);
+      broker.shutDown();
+      scenario.cluster.waitUntil("the broker has stopped", () -> !broker.getMachine().isRunning());
+    }
+    changeDisks(disk -> disk.setFull(false));
+
+    scenario.startStoppedNodes();
+
+    scenario.assertReplicasHold("first", "second", "third", "fourth");
   }
 
   /** A file with a damaged inode cannot be replaced, and returns after a file system check. */
@@ -260,6 +357,40 @@ class CopiedDiskTest {
     scenario.runForMillis(5000);
     recovery.confirmReplacedProcesses();
     scenario.assertReplicasHold(values);
+  }
+
+  @Test
+  void metadataRecoveryElectsNoUncommittedTailOnEvidenceOfOlderCopies() throws IOException {
+    var loss = new MetadataLoss(scenario);
+    scenario.produceValues("first");
+    scenario.cluster.stopCheckingHistory();
+    scenario.runForMillis(2000);
+    scenario.getControllerMachines().forEach(machine -> machine.crash());
+    List.of(2, 3).forEach(brokerId -> scenario.getMachine(brokerId).crash());
+    scenario.startProduce(1, "uncommitted");
+    scenario.runForMillis(200);
+    scenario.getMachine(1).crash();
+    scenario.cluster.getNodes().stream()
+        .filter(
+            node -> node.getMachine() != scenario.getMachine(1) && !node.getMachine().isRunning())
+        .forEach(scenario::startNode);
+    scenario.waitForIsr(2, 3);
+    scenario.runForMillis(20_000);
+    List<SimulatedDisk.Snapshot> images = takeSnapshots();
+    scenario.produceValues("second");
+    scenario.runForMillis(5000);
+    loseAllPower();
+    loss.emptyControllers();
+    for (int brokerId : List.of(2, 3)) {
+      scenario.getDisk(brokerId).restoreSnapshot(images.get(brokerId - 1));
+      Copy.VOLUME.markDisk(scenario.getDisk(brokerId));
+    }
+
+    loss.recoverMetadata(Set.of());
+    scenario.startStoppedNodes();
+    recovery.waitUntilServingClients(1, 2, 3);
+
+    scenario.assertStaysLeaderless();
   }
 
   @Test
@@ -418,6 +549,40 @@ class CopiedDiskTest {
                     NodeSettings.SIMULATED_MAX_FEATURE_LEVEL.key(),
                     FeatureLevels.DISK_FINGERPRINTS - 1));
     recovery = new RecoveryScenario(scenario);
+  }
+
+  private void stopBrokersCleanly() {
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      var broker = scenario.cluster.getBroker(brokerId);
+      broker.shutDown();
+      scenario.cluster.waitUntil("the broker has stopped", () -> !broker.getMachine().isRunning());
+    }
+  }
+
+  /** Leaves the last registered processes only in shared memory, and starts the brokers. */
+  private void restartAfterPreviousReleaseCouldCreateNoFile(boolean reboots) throws IOException {
+    startClusterOfPreviousRelease();
+    scenario.produceValues("first");
+    recovery.losePower(1, 2, 3);
+    List<byte[]> outdatedHistories =
+        IntStream.of(1, 2, 3)
+            .mapToObj(id -> scenario.getDisk(id).readDurableBytes("incarnations"))
+            .toList();
+    scenario.startStoppedNodes();
+    scenario.assertReplicasHold("first");
+    scenario.runForMillis(5000);
+    IntStream.of(1, 2, 3).forEach(brokerId -> scenario.getMachine(brokerId).crash());
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      try (DiskFile file = scenario.getDisk(brokerId).openRoot().openFile("incarnations")) {
+        file.truncate(0);
+        file.write(0, ByteBuffer.wrap(outdatedHistories.get(brokerId - 1)));
+        file.sync();
+      }
+    }
+    if (reboots) {
+      loseAllPower();
+    }
+    scenario.startStoppedNodes();
   }
 
   private void assertStaysLeaderlessAfterConfirmation() {

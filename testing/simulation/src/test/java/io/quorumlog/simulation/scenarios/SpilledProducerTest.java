@@ -168,7 +168,8 @@ class SpilledProducerTest {
     scenario.startBrokers(3);
     scenario.runForMillis(5000);
 
-    new AdminRequests(scenario.client, 1).reassignPartition(scenario.partition, List.of(1, 3, 4), _ -> {});
+    new AdminRequests(scenario.client, 1)
+        .reassignPartition(scenario.partition, List.of(1, 3, 4), _ -> {});
 
     scenario.waitForIsr(1, 3, 4);
     assertThat(produceWithRetries(createBatch(PRODUCER_COUNT, 0))).isEqualTo(PRODUCER_COUNT);
