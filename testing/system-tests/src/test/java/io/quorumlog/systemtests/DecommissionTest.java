@@ -47,9 +47,15 @@ class DecommissionTest {
       assertThat(result.errorOutput()).contains("Node 4 is decommissioned");
       assertThat(cluster.getProcesses().isRunning(cluster.getNode(4))).isFalse();
       assertThat(ClusterState.readState(admin).brokersById()).containsOnlyKeys(1, 2, 3);
+      Object[] statusCommand = {"cluster", "status", "--dir", cluster.getDirectory().path()};
+      assertThat(Commands.runQuorumlog(statusCommand).getSuccessfulOutput())
+          .containsPattern("(?m)^4 +broker +decommissioned ");
 
       // With an empty data directory, it is a new broker.
       Directories.deleteRecursively(cluster.getDirectory().getDataDirectory(4));
+      Commands.Result statusResult = Commands.runQuorumlog(statusCommand);
+      assertThat(statusResult.exitStatus()).isOne();
+      assertThat(statusResult.output()).containsPattern("(?m)^4 +broker +stopped ");
       cluster.startStoppedNodes();
       assertThat(cluster.getProcesses().isRunning(cluster.getNode(4))).isTrue();
     }

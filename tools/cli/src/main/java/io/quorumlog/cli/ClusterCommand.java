@@ -34,6 +34,7 @@ final class ClusterCommand {
 
   /** A node that is {@code RUNNING} has a process, but it or one of its brokers does not answer. */
   enum NodeState {
+    DECOMMISSIONED,
     STOPPED,
     RUNNING,
     SERVING;
@@ -139,16 +140,17 @@ final class ClusterCommand {
   @Command(
       name = "status",
       description =
-          "Shows each node's state, and why any partition has no leader. The exit status is 0 only if all nodes serve and all controllers vote.")
+          "Shows each node's state, and why any partition has no leader. The exit status is 0 only if all nodes serve or are decommissioned, and all controllers vote.")
   int printStatus(
       @Mixin DirectoryOption option,
       @Option(names = "--json", description = "Prints JSON instead of a table.") boolean json)
       throws IOException {
     ClusterDirectory directory = option.getDirectory();
     ClusterProcesses processes = new ClusterProcesses(directory);
+    List<Integer> decommissionedIds = processes.listDecommissionedIds();
     List<NodeStatus> rows = new ArrayList<>();
     for (NodeEntry node : directory.readManifest().nodes()) {
-      rows.add(probeNode(directory, processes, node));
+      rows.add(probeNode(directory, processes, node, decommissionedIds.contains(node.id())));
     }
     if (json) {
       System.out.println(JsonFiles.formatValue(rows));
@@ -175,13 +177,15 @@ final class ClusterCommand {
           "Controller %d is no voter: add it with 'cluster add-node --role controller --id %d', or remove it.%n",
           nodeId, nodeId);
     }
-    return nonVoterIds.isEmpty() && rows.stream().allMatch(row -> row.state() == NodeState.SERVING)
-        ? 0
-        : 1;
+    boolean areNodesServing =
+        rows.stream()
+            .filter(row -> row.state() != NodeState.DECOMMISSIONED)
+            .allMatch(row -> row.state() == NodeState.SERVING);
+    return nonVoterIds.isEmpty() && areNodesServing ? 0 : 1;
   }
 
   private static NodeStatus probeNode(
-      ClusterDirectory directory, ClusterProcesses processes, NodeEntry node) throws IOException {
+      ClusterDirectory directory, ClusterProcesses processes, NodeEntry node, boolean isDecommissioned) throws IOException {
     List<NodeEntry> members = directory.listMembers(node);
     NodeState state = processes.isRunning(node) ? NodeState.SERVING : NodeState.STOPPED;
     for (NodeEntry member : members) {
@@ -195,7 +199,7 @@ final class ClusterCommand {
     return new NodeStatus(
         node.id(),
         node.role(),
-        state,
+        isDecommissioned ? NodeState.DECOMMISSIONED : state,
         node.pid(),
         members.getFirst().getEndpoint().toString(),
         node.rack(),
@@ -209,6 +213,6 @@ final class ClusterCommand {
   }
 
   private static void printRow(Object... cells) {
-    System.out.printf("%-6s %-11s %-8s %-8s %-22s %-10s %s%n", cells);
+    System.out.printf("%-6s %-11s %-14s %-8s %-22s %-10s %s%n", cells);
   }
 }

@@ -123,12 +123,7 @@ public final class ClusterProcesses {
     if (directory.readManifest().nodes().stream().noneMatch(this::isRunning)) {
       PartialRestoreCheck.checkControllers(directory);
     }
-    List<NodeEntry> stoppedNodes =
-        directory.readManifest().nodes().stream().filter(node -> !isRunning(node)).toList();
-    List<Integer> skippedIds =
-        DecommissionedNodes.selectNodes(directory, stoppedNodes).stream()
-            .map(NodeEntry::id)
-            .toList();
+    List<Integer> skippedIds = listDecommissionedIds();
     List<NodeEntry> spawned = spawnNodes(listNodesExcept(skippedIds));
     List<NodeEntry> failedBrokers;
     try {
@@ -154,6 +149,15 @@ public final class ClusterProcesses {
                   failedBrokers.stream().map(NodeEntry::dataDir).toList(), timeout.toSeconds()));
     }
     return skippedIds;
+  }
+
+  /** Returns the ids of the stopped nodes that {@link #startCluster} does not start. */
+  public List<Integer> listDecommissionedIds() {
+    List<NodeEntry> stoppedNodes =
+        directory.readManifest().nodes().stream().filter(node -> !isRunning(node)).toList();
+    return DecommissionedNodes.selectNodes(directory, stoppedNodes).stream()
+        .map(NodeEntry::id)
+        .toList();
   }
 
   private List<NodeEntry> listNodesExcept(List<Integer> nodeIds) {
