@@ -15,6 +15,12 @@ If that fails too, or the records exceed half of the disk space above the reserv
 rejected: later compactions would no longer know that its records are superseded, and would remove their tombstones.
 Splitting it was considered and not built: without the long window the parts are together as large as the batch that was refused, and repairs and retries rely on replicas having equal batch boundaries.
 
+**Unequal heaps.** A model-run test let a broker with 4 GiB compact a batch of 954 kB to 24.7 MB, within its own limit. A broker with 512 MiB copied that log and could not serve it. The first attempt now stops at twice the original size, or 1 MiB if that is more.
+The second uses the batch's own window, from 8 MiB up to the accepted one, since a smaller broker must decode it too. Keeping both results to choose the smaller was rejected, because it doubles the memory. Batches that were expanded earlier stay so.
+
+**Still open.** While the records do not fit the disk, each attempt fills the scratch file and discards it: a model-run test saw 150 MiB at each check interval. No fix was tried. Summing the retained sizes before the write should avoid it.
+`writesNoScratchFileAgainWhileFreeSpaceIsUnchanged` is expected to fail.
+
 **Cost.** Such a batch is encoded up to three times, and then written to disk once uncompressed. `storage` now compiles against zstd-jni, which was already on the class path.
 
 **Test.** `CompactionExpansionTest`.

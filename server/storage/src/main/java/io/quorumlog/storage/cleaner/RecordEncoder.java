@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 record RecordEncoder(CleanerContext context) {
   private static final int OUTPUT_HEAP_DIVISOR = 8;
 
+  /** The default parameters may always produce this size, or twice that of the batch. */
+  private static final int ACCEPTED_OUTPUT_BYTES = 1 << 20;
+
   // The Zstandard windows that a broker accepts from producers.
   private static final int WINDOW_HEAP_DIVISOR = 32;
   private static final int MAX_WINDOW_BYTES = 128 << 20;
@@ -40,22 +43,24 @@ record RecordEncoder(CleanerContext context) {
    * if that is larger than both {@code batch} and the limit.
    */
   @Nullable ByteBuf encodeRecords(ByteBuf batch, BitSet retainedIndexes) throws IOException {
-    ByteBuf output = copyRecords(batch, retainedIndexes, false);
+    // A replica with a smaller heap can copy the result, so a large heap permits no more expansion.
+    long acceptedBytes = Math.max(ACCEPTED_OUTPUT_BYTES, 2L * batch.writerIndex());
+    long maxBytes = computeMaxBytes(batch);
+    ByteBuf output = copyRecords(batch, retainedIndexes, false, Math.min(acceptedBytes, maxBytes));
     if (output == null) {
-      output = copyRecords(batch, retainedIndexes, true);
+      output = copyRecords(batch, retainedIndexes, true, maxBytes);
     }
     return output != null ? output : encodeWithOwnWindow(batch, retainedIndexes);
   }
 
   private @Nullable ByteBuf copyRecords(
-      ByteBuf batch, BitSet retainedIndexes, boolean minimizesSize) throws IOException {
-    long maxBytes = computeMaxBytes(batch);
+      ByteBuf batch, BitSet retainedIndexes, boolean minimizesSize, long maxBytes) throws IOException {
     ByteBufferOutputStream bytes = startOutput(batch);
     Compression compression = RecordReader.getCompression(batch);
     try (var output =
         new LimitedCompressor(
             minimizesSize
-                ? openStrongestCompressor(compression, bytes)
+                ? openStrongestCompressor(batch, bytes)
                 : compression.wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2),
             bytes,
             maxBytes)) {
@@ -73,13 +78,8 @@ record RecordEncoder(CleanerContext context) {
     if (RecordReader.getCompression(batch).type() != CompressionType.ZSTD) {
       return null;
     }
-    ByteBuffer frames =
-        batch.nioBuffer(BatchHeader.SIZE_BYTES, batch.writerIndex() - BatchHeader.SIZE_BYTES);
-    int windowBytes = getAcceptedWindowBytes();
-    while (windowBytes < MAX_WINDOW_BYTES && !ZstdFraming.fitsWindow(frames, windowBytes)) {
-      windowBytes *= 2;
-    }
-    if (windowBytes == getAcceptedWindowBytes()) {
+    int windowBytes = computeOwnWindowBytes(batch);
+    if (windowBytes <= getAcceptedWindowBytes()) {
       return null;
     }
     try (var file = new ScratchFile(context)) {
@@ -124,6 +124,17 @@ record RecordEncoder(CleanerContext context) {
     return Math.max(batch.writerIndex(), getHeapBytes() / OUTPUT_HEAP_DIVISOR);
   }
 
+  /** Returns the Zstandard window of {@code batch}, rounded up to at least the standard one. */
+  private static int computeOwnWindowBytes(ByteBuf batch) {
+    ByteBuffer frames =
+        batch.nioBuffer(BatchHeader.SIZE_BYTES, batch.writerIndex() - BatchHeader.SIZE_BYTES);
+    int windowBytes = ZstdFraming.STANDARD_WINDOW_BYTES;
+    while (windowBytes < MAX_WINDOW_BYTES && !ZstdFraming.fitsWindow(frames, windowBytes)) {
+      windowBytes *= 2;
+    }
+    return windowBytes;
+  }
+
   private int getAcceptedWindowBytes() {
     return Integer.highestOneBit(
         Math.clamp(
@@ -143,7 +154,8 @@ record RecordEncoder(CleanerContext context) {
   }
 
   private OutputStream openStrongestCompressor(
-      Compression compression, ByteBufferOutputStream bytes) throws IOException {
+      ByteBuf batch, ByteBufferOutputStream bytes) throws IOException {
+    Compression compression = RecordReader.getCompression(batch);
     CompressionType codec = compression.type();
     return switch (codec) {
       case NONE, SNAPPY -> compression.wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2);
@@ -155,7 +167,7 @@ record RecordEncoder(CleanerContext context) {
       case LZ4 ->
           new Lz4BlockOutputStream(
               bytes, LARGEST_LZ4_BLOCK_SIZE_ID, codec.maxLevel(), false, false);
-      case ZSTD -> openZstdCompressor(bytes, getAcceptedWindowBytes());
+      case ZSTD -> openZstdCompressor(bytes, Math.min(computeOwnWindowBytes(batch), getAcceptedWindowBytes()));
     };
   }
 

@@ -10,6 +10,7 @@ import io.quorumlog.storage.BatchHeader;
 import io.quorumlog.storage.CompactionPolicy;
 import io.quorumlog.storage.PartitionLog;
 import io.quorumlog.storage.StorageSettings;
+import io.quorumlog.storage.ZstdFraming;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches whose records compress only with other codec parameters than the default ones. */
 class CompactionExpansionTest {
@@ -53,6 +55,35 @@ class CompactionExpansionTest {
     compactBatch(encodeBatch(Compression.zstd().level(12).build(), records));
 
     assertLogHoldsRecordsFrom(1, records);
+  }
+
+  /** A broker with {@code HEAP_BYTES} can copy the result. */
+  @Test
+  void expandsNeitherBatchNorWindowWithLargeHeap() {
+    harness.machine.setMemoryBudget(new MemoryBudget(1 << 30, 1L << 30));
+    SimpleRecord[] records = createRecords(12, 400_000, 2_200_000);
+
+    compactBatch(encodeBatch(Compression.zstd().level(12).build(), records));
+
+    assertLogHoldsRecordsFrom(1, records);
+    ByteBuf frames = Objects.requireNonNull(harness.readAll(log)).skipBytes(BatchHeader.SIZE_BYTES);
+    assertThat(ZstdFraming.fitsWindow(frames.nioBuffer(), ZstdFraming.STANDARD_WINDOW_BYTES))
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each attempt fills the scratch file before it finds that the records do not fit",
+      withExceptions = AssertionError.class)
+  void writesNoScratchFileAgainWhileFreeSpaceIsUnchanged() {
+    harness.disk.setCapacityBytes(
+        harness.settings.get(StorageSettings.MIN_FREE_BYTES) + (64L << 20));
+    compactBatchWithWindowAboveLimit();
+    long writtenBytes = harness.disk.getTotalWrittenBytes();
+
+    runCompaction();
+
+    assertThat(harness.disk.getTotalWrittenBytes() - writtenBytes).isLessThan(HEAP_BYTES / 8);
   }
 
   @Test
