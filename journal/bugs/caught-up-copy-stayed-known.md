@@ -16,4 +16,7 @@ the membership from the partition's replaced disks. The copies were then elected
 
 **Limit.** While one partition still waits for the copy's confirmation, the flag applies to all of that broker's. Originals that return after a second set of unconfirmed copies still need `confirm-stopped`. A copy at another address counts until it is confirmed, as in 0.8.0.
 
+**Still open.** A model-run test showed the second limit, also before this fix: the brokers catch up on copies, start on second copies after a power loss, and return to the first ones. Nothing is lost. By reading, the first original is still detached,
+so `mergeWith` drops the incarnation id that `EndDetachedProcess` must match. No fix was tried. It would keep the later process's identity beside the merged ones. `RepeatedDiskCopyTest.electsReturningDisksThatAreCaughtUpCopies` is expected to fail.
+
 **Tests.** `CopiedDiskTest.needsNoConfirmationAfterPowerLossOfCopiesThatHaveCaughtUp` and `electsNoCopyThatReturnsAfterStartOnEmptyDirectory`. `spec/handover.pml` passes with `-DCOPY`, and fails if every restart clears the flag.

@@ -15,6 +15,9 @@ An isolated broker of another cluster at that address is refused too, and the er
 An unregistered broker was not probed at all, because the metadata drops its address. With `--dir`, the command takes that address from the cluster directory. Otherwise it only says that it cannot check, which is no fix:
 that needs the address in the metadata, and so a new format (`refusesConfirmationOfUnregisteredBrokerWithoutDirectory` is expected to fail).
 
+**Still open.** A model-run test confirmed two cut-off brokers that were at their `max.connections`. Such a broker accepts and closes a connection, like a proxy without a target, for which the statement is accepted. No fix was tried.
+The command would have to refuse both, or the broker to reset the connection. `RecoverCommandTest.refusesConfirmationOfBrokerAtItsConnectionLimit` is expected to fail.
+
 **Cost.** Administrative requests wait for that second if the first look would refuse. The command takes up to 10 s longer for a broker that accepts connections and does not answer.
 
 **Limit.** Nobody hears a suspended machine ([a suspended process is found](confirmation-of-suspended-process.md)), or one that only other clients reach, and the earlier process of an active broker is not probed.

@@ -37,10 +37,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real processes after all replicas have stopped: the proofs, the wait, and the way out of it. */
 class RecoverCommandTest {
   private static final String TOPIC = "orders";
+  private static final String REFUSED_ADDRESS = "127.0.0.9";
   private static final int CONTROLLER_ID = Topology.FIRST_CONTROLLER_ID;
 
   @TempDir Path imageDirectory = Path.of("");
@@ -48,7 +50,9 @@ class RecoverCommandTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    cluster = TemporaryCluster.start(1, 3, Map.of());
+    cluster =
+        TemporaryCluster.start(
+            1, 3, Map.of("max.connections.per.ip.overrides", REFUSED_ADDRESS + ":0"));
     try (Admin admin = Clients.createAdmin(cluster)) {
       admin.createTopics(List.of(new NewTopic(TOPIC, Map.of(0, List.of(1, 2, 3))))).all().get();
     }
@@ -233,6 +237,23 @@ class RecoverCommandTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesConfirmationOfBrokerThatAnswersClients(boolean isIsolated) throws Exception {
+    assertRefusesConfirmationOfRelay(
+        InetAddress.getLoopbackAddress(),
+        isIsolated,
+        "broker 3 is not stopped: it answers clients");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a broker at its connection limit closes connections like a proxy without a target",
+      withExceptions = AssertionError.class)
+  void refusesConfirmationOfBrokerAtItsConnectionLimit() throws Exception {
+    assertRefusesConfirmationOfRelay(
+        InetAddress.getByName(REFUSED_ADDRESS), /* isIsolated= */ false, "broker 3 is not stopped");
+  }
+
+  private void assertRefusesConfirmationOfRelay(
+      InetAddress sourceAddress, boolean isIsolated, String expectedMessage) throws Exception {
     cluster.killNode(3);
     String server = cluster.getNode(1).getEndpoint().toString();
     try (Admin admin = ConnectionOptions.connectTo(server)) {
@@ -242,10 +263,10 @@ class RecoverCommandTest {
     try (var listener =
         new ServerSocket(cluster.getNode(3).port(), 0, InetAddress.getLoopbackAddress())) {
       Thread.startVirtualThread(
-          () -> relayConnections(listener, cluster.getNode(1).port(), isIsolated));
+          () -> relayConnections(listener, sourceAddress, cluster.getNode(1).port(), isIsolated));
 
       Commands.runQuorumlog("confirm-stopped", "--bootstrap-server", server, 3)
-          .assertFailsWith("broker 3 is not stopped: it answers clients");
+          .assertFailsWith(expectedMessage);
     }
   }
 
@@ -260,11 +281,14 @@ class RecoverCommandTest {
   }
 
   private static void relayConnections(
-      ServerSocket listener, int targetPort, boolean closesAtSecondRequest) {
+      ServerSocket listener,
+      InetAddress sourceAddress,
+      int targetPort,
+      boolean closesAtSecondRequest) {
     try {
       while (true) {
         Socket client = listener.accept();
-        var target = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+        var target = new Socket(InetAddress.getLoopbackAddress(), targetPort, sourceAddress, 0);
         Thread.startVirtualThread(
             closesAtSecondRequest
                 ? () -> copyFirstRequest(client, target)

@@ -185,7 +185,11 @@ final class ClusterCommand {
   }
 
   private static NodeStatus probeNode(
-      ClusterDirectory directory, ClusterProcesses processes, NodeEntry node, boolean isDecommissioned) throws IOException {
+      ClusterDirectory directory,
+      ClusterProcesses processes,
+      NodeEntry node,
+      boolean isDecommissioned)
+      throws IOException {
     List<NodeEntry> members = directory.listMembers(node);
     NodeState state = processes.isRunning(node) ? NodeState.SERVING : NodeState.STOPPED;
     for (NodeEntry member : members) {

@@ -54,7 +54,8 @@ record RecordEncoder(CleanerContext context) {
   }
 
   private @Nullable ByteBuf copyRecords(
-      ByteBuf batch, BitSet retainedIndexes, boolean minimizesSize, long maxBytes) throws IOException {
+      ByteBuf batch, BitSet retainedIndexes, boolean minimizesSize, long maxBytes)
+      throws IOException {
     ByteBufferOutputStream bytes = startOutput(batch);
     Compression compression = RecordReader.getCompression(batch);
     try (var output =
@@ -153,8 +154,8 @@ record RecordEncoder(CleanerContext context) {
         new ZstdOutputStreamNoFinalizer(bytes).setLong(Integer.numberOfTrailingZeros(windowBytes)));
   }
 
-  private OutputStream openStrongestCompressor(
-      ByteBuf batch, ByteBufferOutputStream bytes) throws IOException {
+  private OutputStream openStrongestCompressor(ByteBuf batch, ByteBufferOutputStream bytes)
+      throws IOException {
     Compression compression = RecordReader.getCompression(batch);
     CompressionType codec = compression.type();
     return switch (codec) {
@@ -167,7 +168,9 @@ record RecordEncoder(CleanerContext context) {
       case LZ4 ->
           new Lz4BlockOutputStream(
               bytes, LARGEST_LZ4_BLOCK_SIZE_ID, codec.maxLevel(), false, false);
-      case ZSTD -> openZstdCompressor(bytes, Math.min(computeOwnWindowBytes(batch), getAcceptedWindowBytes()));
+      case ZSTD ->
+          openZstdCompressor(
+              bytes, Math.min(computeOwnWindowBytes(batch), getAcceptedWindowBytes()));
     };
   }
 
