@@ -158,4 +158,39 @@ That is open: `RecoveryProgressTest.electsIntactDisksThatWereFullAndLostPowerJus
 The aiokafka driver's [commit before its close](bugs/aiokafka-close-hangs-after-coordinator-move.md) leaves `PlannedChangesTest` as strict. No assertion or timeout changed, and a failure of that commit fails the driver. Only the client's own last commit is no longer needed.
 
 4c13c341 makes that test **slightly weaker**. Its list of errors was wrong for KafkaJS, but it now permits four pairs of request and error for all clients, of which one was seen. By reading, such an answer still fails it for the clients with `NO_REBALANCE`,
-and a refused last commit fails the comparison of the committed offsets. It goes unnoticed for KafkaJS and Sarama, because the metric does not name the client.
+and a refused last commit fails the comparison of the committed offsets. It goes unnoticed for KafkaJS and Sarama, because the metric does not name the client. A second review agreed, so KafkaJS now has its own cluster, and all other clients the former list.
+
+## The fixes after 1126c1ea
+
+Three model-run testers of 1126c1ea found 12 bugs. One lost records, in `recover-metadata` on older copies of disks, and two were regressions of this release: the order of transactions, and copies that had caught up.
+Their random faults with a recorded history (424 faults, 226,000 batches) lost nothing. Six more read the fixes and ran them. Five of those found a regression.
+
+| Fix | What it broke | Outcome |
+|---|---|---|
+| Forgetting a copy that has caught up | **Unconfirmed copies were elected** after a start on an empty directory | Repaired |
+| The third queue for large responses | A new consumer with the same client id waited for up to 30 s | Repaired |
+| Refusing a late commit behind a proxy | A pool's commits after a rewind, or with new metadata | Repaired for other partitions. The rest fails as in 0.8.0, by reading |
+| The transactions' reserve above their limit | Its holder could not send offsets while groups were large | Repaired |
+| Returned disks without a history | Disks that were full, after a copy or an upgrade on XFS | DATA2A |
+| Waiting for an ELR member's producers | `decommission` of that member | DATA2B |
+| Skipping decommissioned nodes | The exit status of `cluster status` | OPEN1 |
+
+The sessions' fix has a measured cost. When clients returned 3.5 s after a long outage's end, 35 of 36 Java members with sessions of 6 or 10 s were removed, against 19 before. None with 45 s was.
+`describeImbalances` became more lenient with the rebalancing beside a cordoned broker. All earlier cases still pass with its former version.
+
+All 231 scripts of earlier finds ran on 1126c1ea, on overloaded cores. Besides those named above as open or outdated, one failed by chance: all three Java 2.8.2 consumers asked the silent broker first, and a rerun held. Two met a rebuild of their checkout, and held when repeated.
+
+### Beside 4815bf70, on a quiet machine
+
+Three alternating pairs of each, on 32 cores. Times are in milliseconds unless a row says otherwise.
+
+| Case | 4815bf70 | 1126c1ea or 2afb1748 |
+|---|---|---|
+| A rack of 400,000 partitions returns while the controller shares its core with 12 busy loops | A metadata change timed out in each run | None failed. Full ISRs after 11 to 12 s |
+| `standard` at a tenth of its rate on four cores, two broker kills: the worst stall until the return | 13,749, 15,433, 20,654. All shed records | 11,116, 23,436, 14,077. One shed records |
+| `standard`, two broker kills: the worst stall until the return | 963, 500, 503 | 478, 438, 358 |
+| That from the return on | 1,771, 322, 189 | 388, 381, 413 |
+| Two rack kills: the worst stall until the return | 350, 336, 451 | 488, 298, 425 |
+| Two controller kills: the later next change | 47, 46, 48 | 54, 44, 54 |
+
+No run had a violation, and none of the last six shed a record. The second row repeats [a run that had stalled for 45 s without a verdict](independent-check.md). Partitions were writable within a second, and most of each stall passed before the starved clients had rerouted.
