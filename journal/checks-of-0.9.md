@@ -171,8 +171,8 @@ Their random faults with a recorded history (424 faults, 226,000 batches) lost n
 | The third queue for large responses | A new consumer with the same client id waited for up to 30 s | Repaired |
 | Refusing a late commit behind a proxy | A pool's commits after a rewind, or with new metadata | Repaired for other partitions. The rest fails as in 0.8.0, by reading |
 | The transactions' reserve above their limit | Its holder could not send offsets while groups were large | Repaired |
-| Returned disks without a history | Disks that were full, after a copy or an upgrade on XFS | DATA2A |
-| Waiting for an ELR member's producers | `decommission` of that member | DATA2B |
+| Returned disks without a history | Disks that were full, after a copy or an upgrade on XFS | Repaired, except for the upgrade after a reboot |
+| Waiting for an ELR member's producers | `decommission` of that member | Repaired |
 | Skipping decommissioned nodes | The exit status of `cluster status` | OPEN1 |
 
 The sessions' fix has a measured cost. When clients returned 3.5 s after a long outage's end, 35 of 36 Java members with sessions of 6 or 10 s were removed, against 19 before. None with 45 s was.

@@ -72,10 +72,7 @@ public final class IncarnationHistory {
   private final LongConsumer sharedWalPosition;
   private @Nullable Worker worker;
   private boolean isShuttingDown;
-  private boolean hasSentRegistration;
-
-  /** The worker reads it too. */
-  private volatile boolean isRegistered;
+  private boolean isRegistered;
 
   /** After the constructor, only the worker uses it. */
   private volatile DiskFingerprint fingerprint;
@@ -138,10 +135,6 @@ public final class IncarnationHistory {
     return fingerprint;
   }
 
-  void handleRegistrationRequest() {
-    hasSentRegistration = true;
-  }
-
   void handleRegistration() {
     isRegistered = true;
     if (awaitsRegistration) {
@@ -177,7 +170,7 @@ public final class IncarnationHistory {
   /** Stores the position of the closed WAL, and then runs {@code onComplete}. */
   public void recordCleanShutdown(long finalWalPosition, Runnable onComplete) {
     isShuttingDown = true;
-    boolean mayOverwrite = hasSentRegistration;
+    boolean mayOverwrite = isRegistered;
     getOrCreateWorker()
         .submit(
             () -> {
@@ -337,7 +330,7 @@ public final class IncarnationHistory {
   /**
    * Writes the history into the blocks that the file already has, without the oldest predecessors
    * that do not fit, and returns whether it succeeded. A power loss can damage the file, so the
-   * history must have been sent to the controller.
+   * controller must have accepted the history.
    */
   private boolean tryOverwriteFile(long finalWalPosition) {
     for (int startIndex = 0; startIndex <= predecessors.size(); startIndex++) {
@@ -352,12 +345,7 @@ public final class IncarnationHistory {
         isOverwritten = true;
         return true;
       } catch (DiskFullException _) {
-        // Without a response, the last registered process may be any of the final run.
-        if (!isRegistered
-            && (retained.isEmpty()
-                || retained.getFirst().recoveredWalPosition() == recoveredWalPosition)) {
-          return false;
-        }
+        // The next attempt omits one more predecessor.
       } catch (IOException e) {
         LOG.warn(
             "Cannot overwrite {}/{}: {}", runtime.getDisk().getPath(), FILE.name(), e.toString());

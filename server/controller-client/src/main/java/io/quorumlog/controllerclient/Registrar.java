@@ -154,7 +154,6 @@ final class Registrar {
       // The image has shown the registration, so a refusal of its repetition means a successor.
       return;
     }
-    history.handleRegistrationRequest();
     channel.sendRequest(
         new ControllerRequest.Register(
             Objects.requireNonNull(metadata.getClusterId()),
