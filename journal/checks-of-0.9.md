@@ -173,7 +173,7 @@ Their random faults with a recorded history (424 faults, 226,000 batches) lost n
 | The transactions' reserve above their limit | Its holder could not send offsets while groups were large | Repaired |
 | Returned disks without a history | Disks that were full, after a copy or an upgrade on XFS | Repaired, except for the upgrade after a reboot |
 | Waiting for an ELR member's producers | `decommission` of that member | Repaired |
-| Skipping decommissioned nodes | The exit status of `cluster status` | OPEN1 |
+| Skipping decommissioned nodes | The exit status of `cluster status` | Repaired |
 
 The sessions' fix has a measured cost. When clients returned 3.5 s after a long outage's end, 35 of 36 Java members with sessions of 6 or 10 s were removed, against 19 before. None with 45 s was.
 `describeImbalances` became more lenient with the rebalancing beside a cordoned broker. All earlier cases still pass with its former version.
