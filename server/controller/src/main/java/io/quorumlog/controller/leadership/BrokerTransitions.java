@@ -51,7 +51,10 @@ public final class BrokerTransitions {
   private @Nullable DiskExchange diskExchange;
 
   private record DiskExchange(
-      int brokerId, @Nullable ReplacedDisk previousDisk, Predicate<ReplacedDisk> isBack) {}
+      int brokerId,
+      @Nullable ReplacedDisk previousDisk,
+      boolean endsKnownCopy,
+      Predicate<ReplacedDisk> isBack) {}
 
   /**
    * Successors are chosen by {@code leaderCounts}, which maps a broker id to the number of
@@ -112,8 +115,15 @@ public final class BrokerTransitions {
    * Follows the registration that replaces {@code previous}. A leaderless partition commits
    * nothing, so it remembers a disk that {@code check} shows to be replaced by another one or by a
    * copy, and takes it into its ELR again if it {@code isBack} before the partition has a leader.
+   *
+   * @param endsKnownCopy whether the original of a known copy has returned. Nothing marks that copy
+   *     any more, so the partitions in which it is unverified forget it.
    */
-  void exchangeDisk(BrokerRegistration previous, DiskCheck check, Predicate<ReplacedDisk> isBack) {
+  void exchangeDisk(
+      BrokerRegistration previous,
+      DiskCheck check,
+      boolean endsKnownCopy,
+      Predicate<ReplacedDisk> isBack) {
     ReplacedDisk previousDisk =
         switch (check) {
           case DiskCheck.RolledBack(long syncedWalPosition, _) ->
@@ -125,7 +135,7 @@ public final class BrokerTransitions {
           case DiskCheck.Copied _ -> ReplacedDisk.fromRegistration(previous);
           case DiskCheck.Verified _, DiskCheck.Unverified _ -> null;
         };
-    diskExchange = new DiskExchange(previous.brokerId(), previousDisk, isBack);
+    diskExchange = new DiskExchange(previous.brokerId(), previousDisk, endsKnownCopy, isBack);
   }
 
   /** Returns whether further brokers belong in another batch. */
@@ -262,7 +272,10 @@ public final class BrokerTransitions {
         disks.add(disk);
       }
     }
+    boolean forgetsCopy =
+        exchange.endsKnownCopy() && (state.elrMask() & state.unverifiedMask() & replicaBit) != 0;
     if (!isBack
+        && !forgetsCopy
         && exchange.previousDisk() != null
         && ((state.isrMask() | state.elrMask()) & replicaBit) != 0) {
       disks.add(exchange.previousDisk());

@@ -88,12 +88,17 @@ public final class Registrations {
     }
     BrokerTransitions transitions = new BrokerTransitions(image, leaderCounts);
     transitions.registerBroker(registration, diskCheck);
+    List<MetadataRecord> succession = ProcessSuccession.planSuccession(image, request, diskCheck);
     if (previous != null) {
-      transitions.exchangeDisk(previous, diskCheck, disk -> DiskCheck.isDiskBack(disk, request));
+      boolean endsKnownCopy =
+          image.getHandovers().hasKnownCopy(request.brokerId())
+              && succession.contains(new MetadataRecord.EndDetachedProcess(request.brokerId()));
+      transitions.exchangeDisk(
+          previous, diskCheck, endsKnownCopy, disk -> DiskCheck.isDiskBack(disk, request));
     }
     List<MetadataRecord> records =
         new ArrayList<>(EpochSkips.planRegistrationSkip(image, request.lastLeaderEpoch()));
-    records.addAll(ProcessSuccession.planSuccession(image, request, diskCheck));
+    records.addAll(succession);
     if (previous != null && diskCheck instanceof DiskCheck.Verified) {
       records.addAll(RestoreDetection.planRestoreMarks(image, previous, request));
     }

@@ -473,6 +473,33 @@ class CopiedDiskTest {
     scenario.assertReplicasHold("first", "second");
   }
 
+  /** The copy of broker 1 registers beside a leader, so no partition remembers its original. */
+  @Test
+  void electsNoCopyThatReturnsAfterStartOnItsOriginal() {
+    scenario.produceValues("first");
+    scenario.cluster.stopCheckingHistory();
+    List<SimulatedDisk.Snapshot> images = takeSnapshots();
+    scenario.produceValues("second");
+    recovery.losePower(1, 3);
+    scenario.waitForIsr(2);
+    scenario.cutLink(1, 2);
+    SimulatedDisk.Snapshot original = scenario.getDisk(1).takeSnapshot();
+    startBrokerOnVolume(1, images.get(0), "clone");
+    recovery.losePower(2);
+    startBrokerOnVolume(2, images.get(1), "clone");
+    startBrokerOnVolume(3, images.get(2), "clone");
+    scenario.assertStaysLeaderless();
+    recovery.losePower(1);
+    SimulatedDisk.Snapshot copy = scenario.getDisk(1).takeSnapshot();
+    startBrokerOnVolume(1, original, "volume");
+    scenario.assertStaysLeaderless();
+    recovery.losePower(1);
+
+    startBrokerOnVolume(1, copy, "clone");
+
+    scenario.assertStaysLeaderless();
+  }
+
   @Test
   void needsNoConfirmationIfOneReplicaHasItsOriginalDisk() {
     scenario.produceValues("first");
@@ -629,6 +656,13 @@ class CopiedDiskTest {
     List<SimulatedDisk.Snapshot> originals = takeSnapshots();
     startOnSnapshots(images, copy::markDisk);
     return originals;
+  }
+
+  private void startBrokerOnVolume(int brokerId, SimulatedDisk.Snapshot snapshot, String volumeId) {
+    scenario.getDisk(brokerId).restoreSnapshot(snapshot);
+    scenario.getDisk(brokerId).setVolumeIds(List.of(volumeId));
+    scenario.startBrokers(brokerId);
+    recovery.waitUntilServingClients(brokerId);
   }
 
   private void restoreOriginals(List<SimulatedDisk.Snapshot> originals) {
