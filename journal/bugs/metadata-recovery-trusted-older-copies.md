@@ -14,6 +14,9 @@ A replica that was unverified stays so while its broker has a detached process.
 **Second fix.** A model-run test reached the limit below within one history. A crashed leader's uncommitted tail continued the members' logs, and so became the best log, with which theirs conflicted: 100 of 200 acknowledged records were gone.
 Within one history, the continuation of a replica outside the ISR and ELR is no longer chosen. That tail is truncated, as after any election (`CopiedDiskTest.metadataRecoveryElectsNoUncommittedTailOnEvidenceOfOlderCopies`).
 
+**Open, and a regression of the second fix.** If the other nodes have run on a backup, and damage ends a broker's metadata log where the histories diverge, the two count as one history. That broker's acknowledged records then count as a tail, and are saved in `diverged/` (`HiddenDivergenceTest`).
+A repair needs the damage in the inventory, and was not tried. The second fix stays, because its case needs neither damage nor a start before the recovery.
+
 **Rejected.** The history, WAL position and fingerprint in the inventory: a new format, and a second implementation of `DiskCheck`.
 
 **Cost.** After a recovery, a replica from outside the last known ISR and ELR no longer leads alone, even with an equal log.
