@@ -175,7 +175,7 @@ Their random faults with a recorded history (424 faults, 226,000 batches) lost n
 | Waiting for an ELR member's producers | `decommission` of that member | Repaired |
 | Skipping decommissioned nodes | The exit status of `cluster status` | Repaired |
 
-Two further testers checked those repairs. One found [an older loss](bugs/copy-returned-after-its-original.md), which is fixed. The other found that the rule for uncommitted tails [loses records if a metadata log is damaged](bugs/metadata-recovery-trusted-older-copies.md), which is open.
+Two further testers checked those repairs. One found [an older loss](bugs/copy-returned-after-its-original.md), which is fixed. A third tester showed that this fix widens a loss after `confirm-stopped`, which is open. The other found that the rule for uncommitted tails [loses records if a metadata log is damaged](bugs/metadata-recovery-trusted-older-copies.md), which is open.
 
 The sessions' fix has a measured cost. When clients returned 3.5 s after a long outage's end, 35 of 36 Java members with sessions of 6 or 10 s were removed, against 19 before. None with 45 s was.
 `describeImbalances` became more lenient with the rebalancing beside a cordoned broker. All earlier cases still pass with its former version.

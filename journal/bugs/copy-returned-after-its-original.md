@@ -12,4 +12,8 @@
 
 **Cost.** If the operator returns to that copy after all, a partition without another ELR member needs `recover`. No model covers the exchange of disks.
 
+**Open, without a test.** A model-run test of the fix found that a forgotten copy can be the newest disk: it had caught up, and kept its mark because another partition waited. If its broker then runs on the original, on the copy again and stops,
+`confirm-stopped` elects the other brokers' older copies without waiting for it, in 3 of 3 runs. It saves its records in `diverged/` when it returns. Storing the mark with the replaced disk would avoid that, and was not tried. The fix stays, because the old loss needed no confirmation.
+Also before the fix, a partition with one replica stays leaderless on its original after starts on a copy and on an empty directory.
+
 **Test.** `CopiedDiskTest.electsNoCopyThatReturnsAfterStartOnItsOriginal` fails without the fix.
