@@ -3,6 +3,31 @@
 A model-written check of the documented promises, by a model that wrote none of the code under test. Its harness is `testing/independent-check`
 ([how to run it](../docs/development/testing.md#the-independent-check)). The latest check comes first.
 
+## The final check of 0.9.0 (2027-01-11, model-run)
+
+This model-run check of commit e93fecc2 recorded clients' requests and responses on real processes under faults. Nothing acknowledged was lost, and no checker found a wrong answer. One of five random runs failed, on a needless rebalance.
+
+Those runs had 266 faults: kills, pauses, stops, simulated power losses, network cuts, and old, empty, full or frozen disks. They included 140 voter changes, 54 clock steps, TLS and two disks per node. Two used stock clients (Java, librdkafka, kafka-python, KafkaJS), and three direct clients that also ask stale brokers. `quorumlog verify` passed with 30 faults and 548,855 records.
+
+The brief's promises held on five controllers, five brokers and 2,507 partitions. Load is the shared 32-core machine's load average.
+
+| Promise | Result | Load |
+|---|---|---|
+| No loss | 503 leaderships moved in 0.34 to 1.64 s | 68-76 |
+| One leader | No deposed write acknowledged; refusal within 1.6 s | 44-76 |
+| Metadata order | 233 entries equal on ten nodes | 56 |
+| Takeover | Six, in 0.07 to 0.49 s; no leader moved | 69-74 |
+| No majority | 2,458 writes without an error, the slowest in 41 ms; no election | 56-62 |
+
+The random runs checked 87,467 stock records, 55,952 direct batches, 7,345 committed transactions, 14,575 direct offset commits, 1,614 scans of compacted logs and 933 acknowledged configuration changes. Earlier checkers missed a lost configuration change, so each change now sets keys that nothing overwrites. The checkers detected 30 of 30 injected violations.
+
+**The failure.** After three of four brokers were killed at once, a Java classic group rebalanced for 2.4 s, and five commits failed. Such a rebalance recurred in 2 of 20 rounds. The client's log suggests that its rebootstrap had cleared its metadata. Kafka was not compared. Also unexplained: librdkafka got `INVALID_TXN_STATE` and `_INCONSISTENT` once each, in transactions that stalled during faults and stayed atomic.
+
+**Not checked:** later commits, including the controller change be77f97f; full size, real power loss, slow networks, several faulty disks at once, expiry by retention, memory limits, tiered storage, upgrades, backups, operator commands, SASL, ACLs, quotas, old clients and connectors.
+
+**Earlier reproductions.** All 231 scripts ran on fa85db1f, and 223 held. Those of restores ran again on the last code, with the same results. Three show open bugs: a restore that leaves out a newer node, twice, and librdkafka's admin client. One needs a rollback of a failed disk's broker by 0.8.0's tool,
+and one expects a success that Kafka refuses too. Two no longer compile against the registration's new field: an adapted copy of one holds, and the other's setup exceeds the metadata limit. The product refuses the last one's setup.
+
 ## The final check of 0.8.0 (2027-01-10, model-run)
 
 No run found a violation. It tested `4f30ac10`, and then `c373869a`, which gives high watermarks their own sync again. **No run covers `4f62b50b`** (queued ISR requests) or a later commit.
